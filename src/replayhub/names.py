@@ -1,0 +1,33 @@
+"""The syntax of the identifiers that appear in paths, headers and logs."""
+
+import re
+from typing import Annotated
+
+import msgspec
+
+from replayhub.errors import InvalidRequestError
+
+MAX_NAME_LENGTH = 64
+
+_NAME_PATTERN = re.compile(rf"\A[A-Za-z0-9][A-Za-z0-9._-]{{0,{MAX_NAME_LENGTH - 1}}}\Z")
+_SEGMENT_ID_PATTERN = re.compile(r"\A[0-9a-f]{64}\Z")
+
+Name = Annotated[str, msgspec.Meta(pattern=_NAME_PATTERN.pattern)]
+SegmentId = Annotated[str, msgspec.Meta(pattern=_SEGMENT_ID_PATTERN.pattern)]
+
+
+def validate_name(name: object, kind: str) -> str:
+    """Return `name` if it is a valid name for a `kind`, such as "task", "agent", "site" or "hub"."""
+    if not isinstance(name, str) or not _NAME_PATTERN.match(name):
+        raise InvalidRequestError(
+            f"Invalid {kind} name {name!r:.100}: use 1 to {MAX_NAME_LENGTH} ASCII letters, digits, "
+            "'.', '_' or '-', starting with a letter or digit."
+        )
+    return name
+
+
+def validate_segment_id(segment_id: object) -> str:
+    """Return `segment_id` if it has the syntax of a segment ID."""
+    if not isinstance(segment_id, str) or not _SEGMENT_ID_PATTERN.match(segment_id):
+        raise InvalidRequestError(f"Invalid segment ID {segment_id!r:.100}: expected 64 lowercase hexadecimal digits.")
+    return segment_id
