@@ -79,6 +79,10 @@ class RangeNotSatisfiableError(InvalidRequestError):
     http_status = 416
 
 
+class WaitTimeoutError(ReplayHubError, TimeoutError):
+    """A wait ended before its condition held. The work that it waited for continues."""
+
+
 class UnavailableError(ReplayHubError):
     """The request cannot be served now. A later retry, or another node, may succeed."""
 

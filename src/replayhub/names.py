@@ -23,11 +23,15 @@ def validate_name(name: object, kind: str) -> str:
             f"Invalid {kind} name {name!r:.100}: use 1 to {MAX_NAME_LENGTH} ASCII letters, digits, "
             "'.', '_' or '-', starting with a letter or digit."
         )
-    return name
+    return str.__str__(name)  # A plain string, also for an enum member or a NumPy string.
+
+
+def is_segment_id(text: str) -> bool:
+    return bool(_SEGMENT_ID_PATTERN.match(text))
 
 
 def validate_segment_id(segment_id: object) -> str:
     """Return `segment_id` if it has the syntax of a segment ID."""
-    if not isinstance(segment_id, str) or not _SEGMENT_ID_PATTERN.match(segment_id):
+    if not isinstance(segment_id, str) or not is_segment_id(segment_id):
         raise InvalidRequestError(f"Invalid segment ID {segment_id!r:.100}: expected 64 lowercase hexadecimal digits.")
     return segment_id

@@ -1,0 +1,53 @@
+"""Replicated, coordinator-free exchange of experience between learning agents."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+from replayhub.errors import (
+    AgentFencedError,
+    AuthenticationError,
+    ConfigurationError,
+    InvalidCheckpointError,
+    InvalidRequestError,
+    InvalidSegmentError,
+    LimitExceededError,
+    NotFoundError,
+    OutboxFullError,
+    ReplayHubError,
+    SegmentPrunedError,
+    UnavailableError,
+    WaitTimeoutError,
+)
+
+if TYPE_CHECKING:
+    from replayhub.client.agent import Agent
+    from replayhub.client.receipts import Receipt
+    from replayhub.client.segments import Segment
+
+__all__ = [
+    "Agent",
+    "AgentFencedError",
+    "AuthenticationError",
+    "ConfigurationError",
+    "InvalidCheckpointError",
+    "InvalidRequestError",
+    "InvalidSegmentError",
+    "LimitExceededError",
+    "NotFoundError",
+    "OutboxFullError",
+    "Receipt",
+    "ReplayHubError",
+    "Segment",
+    "SegmentPrunedError",
+    "UnavailableError",
+    "WaitTimeoutError",
+]
+
+# Imported on first use, so that nodes and most commands start without NumPy.
+_LAZY_MODULES = {"Agent": "client.agent", "Receipt": "client.receipts", "Segment": "client.segments"}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _LAZY_MODULES:
+        raise AttributeError(f"module 'replayhub' has no attribute {name!r}")
+    return getattr(importlib.import_module(f"replayhub.{_LAZY_MODULES[name]}"), name)
