@@ -1,0 +1,102 @@
+"""Converts between NumPy arrays and canonical segments."""
+
+import functools
+import math
+from collections.abc import Iterator, Mapping
+from typing import Any, NamedTuple
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from replayhub.errors import InvalidSegmentError
+from replayhub.segment.header import (
+    MAX_NESTING_DEPTH,
+    NAME_SEPARATOR,
+    NUMPY_TYPES,
+    Column,
+    SegmentHeader,
+    create_header,
+    decode_header,
+    read_header_length,
+)
+
+_TYPE_NAMES = {numpy_type: name for name, numpy_type in NUMPY_TYPES.items()}
+
+
+class EncodedSegment(NamedTuple):
+    id: str
+    header: SegmentHeader
+    buffers: list[memoryview]  # Their concatenation is the segment. They share memory with canonical input arrays.
+
+    @property
+    def size(self) -> int:
+        return self.header.size
+
+
+def encode_segment(arrays: Mapping[Any, Any], task: str) -> EncodedSegment:
+    """Encode columns, which may be nested by mappings or by tuple keys. Memory layout and key order do not matter."""
+    if not isinstance(arrays, Mapping):
+        raise InvalidSegmentError(f"arrays must map column names to arrays, but it is a {type(arrays).__name__}.")
+    named_arrays = list(flatten_columns(arrays))
+    header = create_header(task, (Column(name, _get_type_name(array), array.shape) for name, array in named_arrays))
+    arrays_by_name = dict(named_arrays)
+    buffers = [memoryview(header.encoded)]
+    for column in header.columns:
+        array = np.ascontiguousarray(arrays_by_name[column.name], NUMPY_TYPES[column.dtype])
+        column_bytes = array.reshape(-1).view(np.uint8)
+        buffers.append((np.minimum(column_bytes, 1) if column.dtype == "BOOL" else column_bytes).data)
+    hasher = blake3()
+    for buffer in buffers:
+        hasher.update(buffer)
+    return EncodedSegment(hasher.hexdigest(), header, buffers)
+
+
+def flatten_columns(arrays: Mapping[Any, Any], parent_path: tuple[str, ...] = ()) -> Iterator[tuple[str, NDArray[Any]]]:
+    for key, value in arrays.items():
+        keys = key if isinstance(key, tuple) else (key,)
+        if not keys or not all(isinstance(part, str) and NAME_SEPARATOR not in part for part in keys):
+            raise InvalidSegmentError(
+                f"Invalid column name {key!r:.100}: use a string without {NAME_SEPARATOR!r}. Nest with a mapping."
+            )
+        path = (*parent_path, *keys)
+        name = NAME_SEPARATOR.join(path)
+        if not isinstance(value, Mapping):
+            yield name, _convert_to_array(name, value)
+        elif len(value) and len(path) < MAX_NESTING_DEPTH:
+            yield from flatten_columns(value, path)
+        else:
+            raise InvalidSegmentError(f"The mapping {name!r:.100} is empty, or nested over {MAX_NESTING_DEPTH} levels.")
+
+
+def _convert_to_array(name: str, value: object) -> NDArray[Any]:
+    if isinstance(value, np.ndarray) and hasattr(value, "mask"):
+        raise InvalidSegmentError(f"Column {name!r} is a masked array. Publish its data and its mask as two columns.")
+    try:
+        return np.asarray(value)
+    except (ValueError, TypeError, RuntimeError) as error:
+        raise InvalidSegmentError(f"Column {name!r} cannot be converted to an array: {error}") from error
+
+
+def _get_type_name(array: NDArray[Any]) -> str:
+    return _TYPE_NAMES.get(array.dtype.str.replace(">", "<")) or str(array.dtype)
+
+
+def decode_arrays(data: bytes | bytearray | memoryview) -> dict[str, Any]:
+    """Return the columns of a verified segment as read-only views of `data`, nested as they were published."""
+    view = memoryview(data).toreadonly()
+    arrays: dict[str, Any] = {}
+    for (*parent_keys, key), shape, dtype, offset in _get_layout(bytes(view[: read_header_length(view)])):
+        parent = arrays
+        for parent_key in parent_keys:
+            parent = parent.setdefault(parent_key, {})
+        parent[key] = np.frombuffer(view, dtype, math.prod(shape), offset).reshape(shape)
+    return arrays
+
+
+@functools.lru_cache(maxsize=256)
+def _get_layout(encoded_header: bytes) -> list[tuple[list[str], tuple[int, ...], np.dtype[Any], int]]:
+    return [
+        (column.name.split(NAME_SEPARATOR), column.shape, np.dtype(NUMPY_TYPES[column.dtype]), offset)
+        for column, offset in decode_header(encoded_header).locate_columns()
+    ]

@@ -1,0 +1,41 @@
+"""Imports arrays from npz and safetensors files. Nothing is unpickled."""
+
+import zipfile
+import zlib
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import safetensors.numpy
+
+from replayhub.errors import InvalidSegmentError, LimitExceededError
+from replayhub.segment.header import NAME_SEPARATOR, validate_size
+
+_ZIP_MAGIC = b"PK\x03\x04"
+_FORMAT_ERRORS = (ValueError, KeyError, TypeError, EOFError, MemoryError, zipfile.BadZipFile, zlib.error)
+
+
+def load_arrays(path: Path) -> dict[tuple[str, ...], Any]:
+    """Return the columns of a file. A name such as "next/observation" becomes a nested column."""
+    try:
+        with path.open("rb") as file:
+            is_npz = file.read(len(_ZIP_MAGIC)) == _ZIP_MAGIC
+        arrays = _load_npz(path) if is_npz else _load_safetensors(path)
+    except OSError as error:
+        raise InvalidSegmentError(f"Cannot read {path}: {error.strerror or error}.") from error
+    except LimitExceededError:
+        raise
+    except (*_FORMAT_ERRORS, safetensors.SafetensorError) as error:
+        raise InvalidSegmentError(f"{path} is not an npz or safetensors file of numeric arrays: {error}") from error
+    return {tuple(name.split(NAME_SEPARATOR)): array for name, array in arrays.items()}
+
+
+def _load_npz(path: Path) -> dict[str, Any]:
+    with np.load(path, allow_pickle=False) as archive:
+        validate_size(sum(member.file_size for member in archive.zip.infolist()))
+        return dict(archive)
+
+
+def _load_safetensors(path: Path) -> dict[str, Any]:
+    validate_size(path.stat().st_size)
+    return safetensors.numpy.load_file(path)

@@ -1,0 +1,58 @@
+"""Checks, in one pass over a stream, that bytes are the canonical segment with a given ID (R7)."""
+
+from blake3 import blake3
+
+from replayhub.errors import HashMismatchError, InvalidSegmentError
+from replayhub.segment.header import (
+    LENGTH_PREFIX_BYTES,
+    MAX_HEADER_BYTES,
+    SegmentHeader,
+    decode_header,
+    read_header_length,
+    validate_size,
+)
+
+
+class SegmentVerifier:
+    def __init__(self, segment_id: str, size: int) -> None:
+        self.header: SegmentHeader | None = None
+        self._segment_id = segment_id
+        self._size = validate_size(size)
+        self._hasher = blake3()
+        self._offset = 0
+        self._prefix = bytearray()
+        self._bool_ranges: list[tuple[int, int]] = []
+
+    def update(self, chunk: bytes | bytearray | memoryview) -> None:
+        view, start, stop = memoryview(chunk), self._offset, self._offset + len(chunk)
+        if stop > self._size:
+            raise HashMismatchError(f"Segment {self._segment_id} has more than the declared {self._size} bytes.")
+        if self.header is None:
+            self._prefix += view[:MAX_HEADER_BYTES]
+            self._parse_header()
+        for bool_start, bool_stop in self._bool_ranges:
+            overlap = view[max(0, bool_start - start) : max(0, bool_stop - start)]
+            if overlap and bytes(overlap).translate(None, b"\0\1"):
+                raise InvalidSegmentError("The segment is not canonical: a bool column has a byte other than 0 or 1.")
+        self._hasher.update(view)
+        self._offset = stop
+
+    def finish(self) -> SegmentHeader:
+        if self._offset < self._size:
+            raise HashMismatchError(f"Segment {self._segment_id} ends after {self._offset} of {self._size} bytes.")
+        if self.header is None:
+            raise InvalidSegmentError(f"Not a valid segment: its {self._size} bytes end inside the header.")
+        if (actual_id := self._hasher.hexdigest()) != self._segment_id:
+            raise HashMismatchError(f"The bytes sent as segment {self._segment_id} have the BLAKE3 hash {actual_id}.")
+        return self.header
+
+    def _parse_header(self) -> None:
+        if len(self._prefix) < LENGTH_PREFIX_BYTES or len(self._prefix) < (length := read_header_length(self._prefix)):
+            return
+        header = decode_header(bytes(self._prefix[:length]))
+        if header.size != self._size:
+            raise InvalidSegmentError(f"The segment has {self._size} bytes, but its header describes {header.size}.")
+        self.header, self._prefix = header, bytearray()
+        self._bool_ranges = [
+            (offset, offset + column.byte_count) for column, offset in header.locate_columns() if column.dtype == "BOOL"
+        ]
