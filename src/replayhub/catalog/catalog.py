@@ -1,0 +1,165 @@
+"""Changes to the catalog: creating records, merging those of other nodes, and collecting pruned adds.
+
+Records and the head of their stream are always written in one transaction, so the vector never covers a record that is
+not stored.
+"""
+
+import functools
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+import msgspec
+
+from replayhub.catalog import rows
+from replayhub.catalog.database import Database, Transaction
+from replayhub.catalog.records import Add, Dot, Kind, Run, decode_add, decode_prune, get_kind
+from replayhub.catalog.settings import Setting
+from replayhub.catalog.view import CatalogView, Totals
+
+
+class Catalog(CatalogView):
+    def __init__(self, database: Database, initial_settings: Iterable[Setting] = ()) -> None:
+        super().__init__(database, initial_settings)
+        # Listeners maintain derived state in the transaction in which records take effect. They must be idempotent.
+        self.add_listeners: list[Callable[[Transaction, list[Add]], None]] = []
+        self.prune_listeners: list[Callable[[Transaction, list[str]], None]] = []
+
+    async def append(self, stream: int, records: Sequence[msgspec.Struct]) -> Dot:
+        """Store new records of this hub's `stream` as pending, and return the dot of the last one."""
+
+        def append_records(transaction: Transaction) -> Dot:
+            stored_head, effective_head = self._open_stream(transaction, stream)
+            head = stored_head + len(records)
+            positions = self.get_positions(stream, stored_head + 1, head)
+            rows.write_bodies(transaction, dict(zip(positions, map(msgspec.msgpack.encode, records), strict=True)))
+            self._write_heads(transaction, stream, head, effective_head)
+            return Dot(stream, head)
+
+        return await self.database.write(append_records)
+
+    async def confirm(self, peer_heads: Mapping[int, int]) -> None:
+        """Put into effect the pending records that another hub reports as stored.
+
+        R2: a hub's vector covers only what it has committed, so these records are durable on two hubs.
+        """
+        runs = []
+        for stream, stored_head in self.pending_heads.items():
+            first_sequence = self.vector.heads.get(stream, 0) + 1
+            last_sequence = min(stored_head, peer_heads.get(stream, 0))
+            if first_sequence <= last_sequence:
+                runs.append(self.read_run(stream, first_sequence, last_sequence))
+        await self.merge(runs)
+
+    def read_run(self, stream: int, first_sequence: int, last_sequence: int) -> Run:
+        positions = self.get_positions(stream, first_sequence, last_sequence)
+        bodies = self.read_bodies(positions)
+        return Run(stream, first_sequence, [bodies[position] for position in positions])
+
+    async def merge(self, runs: Sequence[Run], values: Mapping[str, object] | None = None) -> None:
+        """Store `runs` and put them into effect, in order and atomically. With any runs, store `values` too.
+
+        R2: the sender is a hub that stores these records durably, so on a hub this commit is the second copy. Sites
+        are only sent records that are already in effect.
+        """
+
+        def merge_runs(transaction: Transaction) -> None:
+            for key, value in (values or {}).items():
+                transaction.set_value(key, value)
+            for run in runs:
+                stored_head, effective_head = self._open_stream(transaction, run.stream)
+                known_count = effective_head + 1 - run.first_sequence
+                if known_count < 0:
+                    return  # The sender assumed records that are absent. Later runs may depend on them (R9).
+                if bodies := run.bodies[known_count:]:
+                    head = effective_head + len(bodies)
+                    positions = self.get_positions(run.stream, effective_head + 1, head)
+                    self._apply(transaction, get_kind(run.stream), dict(zip(positions, bodies, strict=True)))
+                    self._write_heads(transaction, run.stream, max(stored_head, head), head)
+
+        if runs:
+            await self.database.write(merge_runs)
+
+    async def restore(self, bodies: rows.Bodies) -> None:
+        """Rewrite records that are already under the vector, together with their index entries and effects."""
+
+        def restore_records(transaction: Transaction) -> None:
+            records = {position: body for position, body in bodies.items() if body}
+            rows.write_bodies(transaction, records)
+            rows.clear_gaps(transaction, records)
+            for kind in Kind:
+                selected = {position: body for position, body in bodies.items() if self.get_kind_at(position) == kind}
+                self._apply(transaction, kind, selected)
+            for position in bodies:
+                transaction.on_commit(functools.partial(self.damaged_positions.discard, position))
+            transaction.on_commit(self.changed.notify)
+
+        if bodies:
+            await self.database.write(restore_records)
+
+    def _open_stream(self, transaction: Transaction, stream: int) -> tuple[int, int]:
+        """Return the stored and the effective head of `stream`, and give it a local number if it is new."""
+        if stream not in self._stream_numbers:
+            self._register_stream(max(self._stream_ids, default=-1) + 1, stream)
+        heads = transaction.query("SELECT stored_head, effective_head FROM streams WHERE id = ?", stream)
+        return heads[0] if heads else (0, 0)
+
+    def _write_heads(self, transaction: Transaction, stream: int, stored_head: int, effective_head: int) -> None:
+        row = self._stream_numbers[stream], stream, stored_head, effective_head
+        transaction.execute("INSERT OR REPLACE INTO streams VALUES (?, ?, ?, ?)", *row)
+        transaction.on_commit(lambda: self._publish_heads(stream, stored_head, effective_head))
+
+    def _apply(self, transaction: Transaction, kind: int, bodies: rows.Bodies) -> None:
+        records = {position: body for position, body in bodies.items() if body}
+        # R9: the sender transmitted the prunes that explain these gaps first, or knew that this node holds them.
+        rows.write_gaps(transaction, bodies.keys() - records.keys())
+        rows.write_bodies(transaction, records)
+        if kind == Kind.ADD:
+            self._apply_adds(transaction, {position: decode_add(body) for position, body in records.items()})
+        elif kind == Kind.PRUNE:
+            ids_by_position = {position: decode_prune(body).ids for position, body in records.items()}
+            self._apply_prunes(transaction, ids_by_position)
+        elif kind == Kind.SETTING:
+            for body in records.values():
+                transaction.on_commit(functools.partial(self.settings.apply_encoded, body))
+
+    def _apply_adds(self, transaction: Transaction, adds: dict[int, Add]) -> None:
+        ids = {position: add.id for position, add in adds.items()}
+        known = self.look_up(ids.values(), transaction, skip_damaged_adds=True)
+        first_adds: dict[str, Add] = {}
+        index_entries, pruned_positions, duplicate_positions = [], [], []
+        for position, segment_id in ids.items():
+            if segment_id in known.prunes:
+                pruned_positions.append(position)
+            elif position not in known.adds.get(segment_id, ()):
+                index_entries.append((segment_id, position))
+                if segment_id in known.adds or segment_id in first_adds:
+                    duplicate_positions.append(position)
+                else:
+                    first_adds[segment_id] = adds[position]
+        # R8: a prune in effect wins over an add that arrives later, so that add is collected before it is visible.
+        rows.write_gaps(transaction, pruned_positions)
+        rows.insert_index_entries(transaction, index_entries)
+        rows.mark_duplicates(transaction, duplicate_positions)
+        self._adjust_totals(transaction, list(first_adds.values()), sign=1)
+        for listener in self.add_listeners:
+            listener(transaction, list(first_adds.values()))
+
+    def _apply_prunes(self, transaction: Transaction, ids_by_position: dict[int, list[str]]) -> None:
+        entries = [(segment_id, position) for position, ids in ids_by_position.items() for segment_id in ids]
+        segment_ids = [segment_id for segment_id, _ in entries]
+        live = self.look_up(segment_ids, transaction, skip_damaged_adds=True).adds
+        rows.insert_index_entries(transaction, entries)
+        # Collection. The prune record and its index entries stay for ever and commit together with this deletion, so
+        # the ID is refused without the add, whichever node or backup offers it again (R8).
+        collected = [(segment_id, position) for segment_id, adds in live.items() for position in adds]
+        rows.delete_index_entries(transaction, collected)
+        rows.write_gaps(transaction, [position for _, position in collected])
+        self._adjust_totals(transaction, [next(iter(adds.values())) for adds in live.values()], sign=-1)
+        for listener in self.prune_listeners:
+            listener(transaction, segment_ids)
+
+    def _adjust_totals(self, transaction: Transaction, adds: list[Add], sign: int) -> None:
+        totals = self.get_totals(transaction)
+        byte_count = sum(add.size for add in adds)
+        transaction.set_value(
+            "catalog_totals", Totals(totals.live_count + sign * len(adds), totals.live_bytes + sign * byte_count)
+        )

@@ -1,0 +1,227 @@
+"""A node's SQLite database, with group commit and one consistency rule.
+
+The rule: between two awaits, code sees a single durable state. Queries see only committed rows, and a commit becomes
+visible in the same event loop step in which its `on_commit` callbacks update the state in memory.
+
+Statements run on the event loop, so every operation must be bounded. Only fsync runs in a thread. One connection
+performs all writes and checkpoints, and no read transaction spans a network wait.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import Any, NoReturn, TypeVar
+
+import apsw
+import msgspec
+
+from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation
+from replayhub.errors import ConfigurationError, ReplayHubError, StorageFullError, UnavailableError
+
+T = TypeVar("T")
+
+FORMAT_VERSION = 1
+CHECKPOINT_PAGE_COUNT = 4000
+PAGE_CACHE_KIB = 16_384
+
+_SCHEMA = "CREATE TABLE IF NOT EXISTS node_state (key TEXT PRIMARY KEY, value NOT NULL) WITHOUT ROWID"
+_DAMAGE_ERRORS = (apsw.CorruptError, apsw.NotADBError)
+
+
+class DatabaseDamagedError(Exception):
+    """The database cannot be repaired row by row. The node must stop, set the file aside and recover."""
+
+
+class Reader:
+    """Queries on one connection."""
+
+    def __init__(self, connection: apsw.Connection, report_damage: Callable[[str], NoReturn]) -> None:
+        self._connection = connection
+        self.report_damage = report_damage
+
+    def query(self, sql: str, *parameters: Any) -> list[Any]:
+        try:
+            return self._connection.execute(sql, parameters).fetchall()
+        except _DAMAGE_ERRORS as error:
+            self.report_damage(str(error))
+
+    def get_value(self, key: str, value_type: type[T]) -> T | None:
+        rows = self.query("SELECT value FROM node_state WHERE key = ?", key)
+        return msgspec.msgpack.decode(rows[0][0], type=value_type) if rows else None
+
+
+class Transaction(Reader):
+    """One atomic operation. Its queries also see earlier operations of the same group commit."""
+
+    def __init__(self, connection: apsw.Connection, report_damage: Callable[[str], NoReturn]) -> None:
+        super().__init__(connection, report_damage)
+        self.callbacks: list[Callable[[], object]] = []
+
+    def execute(self, sql: str, *parameters: Any) -> None:
+        self.query(sql, *parameters)
+
+    def execute_many(self, sql: str, rows: Iterable[Sequence[Any]]) -> None:
+        self._connection.executemany(sql, rows)
+
+    def set_value(self, key: str, value: object) -> None:
+        self.execute("INSERT OR REPLACE INTO node_state VALUES (?, ?)", key, msgspec.msgpack.encode(value))
+
+    def on_commit(self, callback: Callable[[], object]) -> None:
+        self.callbacks.append(callback)
+
+
+def encode_list(values: Iterable[int | str]) -> str:
+    """Encode `values` as the parameter of `json_each(?)`."""
+    return msgspec.json.encode(list(values)).decode()
+
+
+_Write = tuple[Callable[[Transaction], Any], asyncio.Future[Any]]
+
+
+class Database(Reader):
+    def __init__(
+        self,
+        path: Path,
+        run_blocking: BlockingRunner,
+        record_commit: Callable[[int], None] = lambda _commit_count: None,
+        release_reserve: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Open or create the database.
+
+        `record_commit` receives the commit count after each commit. `release_reserve` is called when the disk is full.
+        """
+        self._run_blocking = run_blocking
+        self._record_commit = record_commit
+        self._release_reserve = release_reserve
+        self._queue: list[_Write] = []
+        self._wakeup = Signal()
+        self._damage: str | None = None
+        self._is_stopped = False
+        self._wal_page_count = 0
+        self._writer = apsw.Connection(str(path))
+        try:
+            self.commit_count = self._initialize_writer(path)
+        except _DAMAGE_ERRORS as error:
+            self._writer.close()
+            raise DatabaseDamagedError(str(error)) from error
+        super().__init__(apsw.Connection(str(path), flags=apsw.SQLITE_OPEN_READONLY), self._stop_as_damaged)
+
+    def _initialize_writer(self, path: Path) -> int:
+        version = self._writer.pragma("user_version")
+        if version > FORMAT_VERSION:
+            raise ConfigurationError(
+                f"{path} has format version {version}, but this release reads up to {FORMAT_VERSION}. "
+                "Upgrade replayhub."
+            )
+        self._writer.pragma("journal_mode", "wal")
+        self._writer.pragma("synchronous", "full")
+        self._writer.pragma("temp_store", "memory")
+        self._writer.pragma("cache_size", -PAGE_CACHE_KIB)
+        self._writer.pragma("journal_size_limit", 2 * CHECKPOINT_PAGE_COUNT * 4096)
+        self._writer.set_wal_hook(self._record_wal_size)  # Replaces automatic checkpoints.
+        if version == 0:
+            self.create_tables(f"{_SCHEMA}; PRAGMA user_version = {FORMAT_VERSION}")
+        return self._writer.execute("SELECT value FROM node_state WHERE key = 'commit_count'").get or 0
+
+    def create_tables(self, schema: str) -> None:
+        """Apply an idempotent `schema`. Call it only before `run`."""
+        with self._writer:
+            self._writer.execute(schema)
+
+    def close(self) -> None:
+        self._connection.close()
+        self._writer.close()
+
+    async def write(self, operation: Callable[[Transaction], T]) -> T:
+        """Run `operation` atomically, after all earlier ones, and return its result once it is durable."""
+        if self._is_stopped:
+            raise UnavailableError("The node is stopping.")
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._queue.append((operation, future))
+        self._wakeup.notify()
+        return await defer_cancellation(future)
+
+    async def execute(self, sql: str, *parameters: Any) -> None:
+        await self.write(lambda transaction: transaction.execute(sql, *parameters))
+
+    async def set_value(self, key: str, value: object) -> None:
+        await self.write(lambda transaction: transaction.set_value(key, value))
+
+    async def wait_for_writes(self) -> None:
+        """Wait until every write that has been submitted is durable or has failed."""
+        await self.write(lambda _transaction: None)
+
+    async def run(self) -> NoReturn:
+        """Commit submitted writes. An I/O error ends the node: after a failed fsync the file's state is unknown."""
+        batch: list[_Write] = []
+        try:
+            while True:
+                await self._wakeup.wait_until(lambda: self._queue or self._damage)
+                if self._damage:
+                    raise DatabaseDamagedError(self._damage)
+                batch, self._queue = self._queue, []
+                try:
+                    await self._commit_batch(batch)
+                    if self._wal_page_count >= CHECKPOINT_PAGE_COUNT:
+                        await self._run_blocking(self._writer.wal_checkpoint)
+                except apsw.FullError:
+                    if self._writer.in_transaction:
+                        self._writer.execute("ROLLBACK")
+                    self._release_reserve()
+                    _fail_writes(batch, StorageFullError("The disk that holds the catalog is full. Free disk space."))
+        except _DAMAGE_ERRORS as error:
+            raise DatabaseDamagedError(str(error)) from error
+        finally:
+            self._is_stopped = True
+            _fail_writes(batch + self._queue, UnavailableError("The node is stopping."))
+
+    async def _commit_batch(self, batch: list[_Write]) -> None:
+        completed = []
+        change_count = self._writer.total_changes()
+        self._writer.execute("BEGIN IMMEDIATE")
+        for operation, future in batch:
+            transaction = Transaction(self._writer, self.report_damage)
+            try:
+                with self._writer:  # A savepoint: a refused operation does not affect the others.
+                    completed.append((future, operation(transaction), transaction.callbacks))
+            except ReplayHubError as error:
+                future.set_exception(error)
+        if self._writer.total_changes() == change_count:
+            self._writer.execute("COMMIT")
+        else:
+            await self._commit_durably()
+        for future, result, callbacks in completed:
+            for callback in callbacks:
+                callback()
+            future.set_result(result)
+
+    async def _commit_durably(self) -> None:
+        commit_count = self.commit_count + 1
+        self._writer.execute("INSERT OR REPLACE INTO node_state VALUES ('commit_count', ?)", (commit_count,))
+
+        def commit() -> None:
+            self._writer.execute("COMMIT")
+            self._record_commit(commit_count)
+
+        # Queries stay on the previous snapshot until this task resumes and runs the callbacks.
+        self._connection.execute("BEGIN; SELECT 1 FROM node_state LIMIT 1").fetchall()
+        try:
+            await self._run_blocking(commit)
+        finally:
+            self._connection.execute("ROLLBACK")
+        self.commit_count = commit_count
+
+    def _record_wal_size(self, _connection: apsw.Connection, _name: str, page_count: int) -> int:
+        self._wal_page_count = page_count
+        return apsw.SQLITE_OK
+
+    def _stop_as_damaged(self, description: str) -> NoReturn:
+        self._damage = description
+        self._wakeup.notify()
+        raise DatabaseDamagedError(description)
+
+
+def _fail_writes(writes: list[_Write], error: Exception) -> None:
+    for _, future in writes:
+        if not future.done():
+            future.set_exception(error)

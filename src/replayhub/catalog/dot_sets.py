@@ -1,0 +1,124 @@
+"""Compressed sets of add dots, from which agents' cursors are built."""
+
+import itertools
+import zlib
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+from pyroaring import BitMap64
+
+from replayhub.catalog.records import Kind, SequenceNumber, StreamId, get_kind
+from replayhub.catalog.view import CatalogView
+from replayhub.errors import InvalidCheckpointError
+from replayhub.names import Name
+
+MAX_PORTABLE_BYTES = 16 * 1024 * 1024
+
+
+@dataclass(frozen=True)
+class DotSet:
+    """An immutable set of adds, by local position.
+
+    An add is a member if its position is in `any_task`, or in the entry of `by_task` for its task. Such an entry may
+    include positions of other tasks, which mean nothing there. So the set of an agent that filters by task is a few
+    long runs, a watermark for each task, instead of one bit for each segment.
+    """
+
+    any_task: BitMap64 = field(default_factory=BitMap64)
+    by_task: dict[str, BitMap64] = field(default_factory=dict)
+
+    def contains_any(self, positions: Iterable[int], task: str) -> bool:
+        task_positions = self.by_task.get(task, ())
+        return any(position in self.any_task or position in task_positions for position in positions)
+
+    def get_covered(self, tasks: Sequence[str] | None) -> BitMap64:
+        """Return the positions that are members whichever of `tasks` they have. None stands for every task."""
+        if not tasks:
+            return self.any_task
+        return self.any_task | BitMap64.intersection(*(self.by_task.get(task, BitMap64()) for task in tasks))
+
+    def get_scanned(self) -> BitMap64:
+        """Return the positions that are members for at least one task."""
+        return self.any_task.union(*self.by_task.values())
+
+    def with_positions(self, positions: BitMap64, tasks: Sequence[str] | None) -> "DotSet":
+        """Return this set plus those of `positions` that have one of `tasks`. None stands for every task."""
+        return self | (DotSet(positions) if tasks is None else DotSet(by_task=dict.fromkeys(tasks, positions)))
+
+    def without_positions(self, positions: BitMap64) -> "DotSet":
+        return DotSet(self.any_task - positions, {task: members - positions for task, members in self.by_task.items()})
+
+    def __or__(self, other: "DotSet") -> "DotSet":
+        union = DotSet(self.any_task | other.any_task)
+        for task in self.by_task | other.by_task:
+            positions = self.by_task.get(task, BitMap64()) | other.by_task.get(task, BitMap64())
+            if not positions <= union.any_task:
+                union.by_task[task] = positions
+        return union
+
+    def serialize(self) -> bytes:
+        """Encode the set for the database whose positions it uses."""
+        for positions in (self.any_task, *self.by_task.values()):
+            positions.run_optimize()
+        by_task = {task: positions.serialize() for task, positions in self.by_task.items()}
+        return msgspec.msgpack.encode((self.any_task.serialize(), by_task))
+
+    @classmethod
+    def deserialize(cls, data: bytes) -> "DotSet":
+        any_task, by_task = msgspec.msgpack.decode(data, type=tuple[bytes, dict[str, bytes]])
+        return cls(BitMap64.deserialize(any_task), {task: BitMap64.deserialize(item) for task, item in by_task.items()})
+
+
+_RunLengths = list[list[SequenceNumber]]
+"""For each stream, the alternating lengths of the absent and present sequences."""
+
+
+class _PortableDotSet(msgspec.Struct, array_like=True):
+    version: Literal[1]
+    streams: list[StreamId]
+    any_task: _RunLengths
+    by_task: dict[Name, _RunLengths]
+
+
+def export_dot_set(catalog: CatalogView, dot_set: DotSet) -> bytes:
+    """Encode `dot_set` by dots, so that any node of the network can read it."""
+    streams = sorted(catalog.get_heads(Kind.ADD))
+
+    def encode_runs(positions: BitMap64) -> _RunLengths:
+        boundaries = {stream: [1] for stream in streams}
+        for stream, sequence in map(catalog.get_dot, positions ^ positions.shift(1)):
+            boundaries[stream].append(sequence)
+        return [[stop - start for start, stop in itertools.pairwise(points)] for points in boundaries.values()]
+
+    by_task = {task: encode_runs(positions) for task, positions in dot_set.by_task.items()}
+    return zlib.compress(msgspec.msgpack.encode(_PortableDotSet(1, streams, encode_runs(dot_set.any_task), by_task)))
+
+
+def import_dot_set(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
+    """Return the part of an exported set that `catalog` covers, and whether that is all of it."""
+    decompressor = zlib.decompressobj()
+    try:
+        portable = msgspec.msgpack.decode(decompressor.decompress(data, MAX_PORTABLE_BYTES), type=_PortableDotSet)
+    except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidCheckpointError(f"The cursor is damaged: {error}.") from error
+    if not decompressor.eof:
+        raise InvalidCheckpointError("The cursor is damaged: it is truncated.")
+    is_covered = True
+
+    def decode_runs(run_lengths: _RunLengths) -> BitMap64:
+        nonlocal is_covered
+        positions = BitMap64()
+        for stream, lengths in zip(portable.streams, run_lengths, strict=False):
+            head = catalog.vector.heads.get(stream, 0) if get_kind(stream) == Kind.ADD else 0
+            boundaries = list(itertools.accumulate(lengths))
+            for last_absent, last_present in zip(boundaries[::2], boundaries[1::2], strict=False):
+                is_covered &= last_present <= head
+                if last_absent < head:
+                    run = catalog.get_positions(stream, last_absent + 1, min(last_present, head))
+                    positions.add_range(run.start, run.stop)
+        return positions
+
+    by_task = {task: decode_runs(run_lengths) for task, run_lengths in portable.by_task.items()}
+    return DotSet(decode_runs(portable.any_task), by_task), is_covered

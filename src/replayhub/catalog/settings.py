@@ -1,0 +1,106 @@
+"""Replicated configuration: a map in which the highest version of each key wins."""
+
+from collections.abc import Iterable, Mapping
+from typing import Literal, TypeVar, cast
+
+import msgspec
+
+Role = Literal["agent", "site", "hub", "operator"]
+
+
+class Setting(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """The value of the key (type, `name`), with who set it, when and why."""
+
+    name: str
+    version: int = 0
+    actor: str = ""
+    reason: str = ""
+    time: float = 0.0
+
+    @property
+    def finality(self) -> int:
+        """A higher finality beats any version, so that a concurrent update cannot undo a removal."""
+        return 0
+
+
+class HubMember(Setting, frozen=True, kw_only=True):
+    url: str
+    state: Literal["active", "leaving", "removed"] = "active"
+    capacity_bytes: int | None = None
+
+    @property
+    def finality(self) -> int:
+        return ("active", "leaving", "removed").index(self.state)
+
+
+class StorageCap(Setting, frozen=True, kw_only=True):
+    """A hub's `storage_cap`, which that hub publishes because placement depends on it."""
+
+    cap_bytes: int | None
+
+
+class Credential(Setting, frozen=True, kw_only=True):
+    """The tokens of one hub, site or operator. Only their hashes are replicated."""
+
+    role: Role
+    token_hashes: tuple[str, ...]
+
+
+class SiteRegistration(Setting, frozen=True, kw_only=True):
+    """States that a site may have handed segments to agents (R16)."""
+
+    disk_generation: int
+
+
+AnySetting = HubMember | StorageCap | Credential | SiteRegistration
+S = TypeVar("S", bound=Setting)
+
+_decoder: msgspec.msgpack.Decoder[AnySetting] = msgspec.msgpack.Decoder(AnySetting)
+
+
+def _get_precedence(setting: Setting) -> tuple[int, int, bytes]:
+    return setting.finality, setting.version, msgspec.msgpack.encode(setting)
+
+
+class Settings:
+    """The winning setting of every key. The result does not depend on the order of `apply` calls."""
+
+    def __init__(self, initial: Iterable[Setting] = ()) -> None:
+        self._by_type: dict[type[Setting], dict[str, Setting]] = {}
+        self.change_count = 0
+        for setting in initial:
+            self.apply(setting)
+
+    def apply(self, setting: Setting) -> None:
+        by_name = self._by_type.setdefault(type(setting), {})
+        current = by_name.get(setting.name)
+        if current is None or _get_precedence(setting) > _get_precedence(current):
+            by_name[setting.name] = setting
+            self.change_count += 1
+
+    def apply_encoded(self, body: bytes) -> None:
+        try:
+            setting = _decoder.decode(body)
+        except msgspec.ValidationError:
+            return  # A type from a newer release. It is stored and relayed, and applies after the upgrade.
+        self.apply(setting)
+
+    def get_all(self, setting_type: type[S]) -> Mapping[str, S]:
+        return cast("Mapping[str, S]", self._by_type.get(setting_type, {}))
+
+    def get(self, setting_type: type[S], name: str) -> S | None:
+        return self.get_all(setting_type).get(name)
+
+    def list_members(self) -> list[HubMember]:
+        """Return the active and leaving hubs, ordered by name."""
+        return [member for _, member in sorted(self.get_all(HubMember).items()) if member.state != "removed"]
+
+    def list_settings(self) -> list[AnySetting]:
+        return [cast("AnySetting", setting) for by_name in self._by_type.values() for setting in by_name.values()]
+
+    def with_overrides(self, overrides: Iterable[Setting]) -> "Settings":
+        """Return a copy in which `overrides` have won, whatever their versions."""
+        result = Settings(self.list_settings())
+        for setting in overrides:
+            result._by_type.setdefault(type(setting), {})[setting.name] = setting
+        return result

@@ -1,0 +1,178 @@
+"""Queries on the catalog. They return only records in effect, and refuse to answer from a damaged row."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator, Callable, Collection, Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+from pyroaring import BitMap64
+
+from replayhub.catalog import rows
+from replayhub.catalog.database import Database, Reader
+from replayhub.catalog.records import Add, Dot, Kind, Prune, decode_add, decode_prune, get_kind
+from replayhub.catalog.settings import Setting, Settings
+from replayhub.catalog.vectors import Heads, VersionVector
+from replayhub.concurrency import Signal
+from replayhub.errors import SegmentPrunedError, UnavailableError
+
+PAGE_POSITION_COUNT = 2048
+
+
+class CatalogDamagedError(UnavailableError):
+    """A row that the request depends on is lost or altered. Its repair has been scheduled."""
+
+
+class Totals(msgspec.Struct, frozen=True):
+    live_count: int = 0
+    live_bytes: int = 0
+
+
+@dataclass(slots=True)
+class Lookup:
+    """What the catalog holds for some IDs. An ID that is in neither mapping is unknown."""
+
+    adds: dict[str, dict[int, Add]] = field(default_factory=dict)  # For each live ID, its adds by position.
+    prunes: dict[str, Prune] = field(default_factory=dict)
+
+
+class CatalogView:
+    def __init__(self, database: Database, initial_settings: Iterable[Setting]) -> None:
+        database.create_tables(rows.SCHEMA)
+        self.database = database
+        self.changed = Signal()
+        self.settings = Settings(initial_settings)
+        self.vector = VersionVector()  # The records in effect.
+        self.pending_heads: Heads = {}  # Streams with records that only this hub is known to store.
+        self.add_positions = BitMap64()  # Every add in effect, collected or not.
+        self.damaged_positions = BitMap64()
+        self._stream_numbers: dict[int, int] = {}
+        self._stream_ids: dict[int, int] = {}
+        for stream_row in database.query("SELECT number, id, stored_head, effective_head FROM streams ORDER BY number"):
+            self._register_stream(*stream_row[:2])
+            self._publish_heads(*stream_row[1:])
+        for stream, head in self.get_heads(Kind.SETTING).items():
+            for body in filter(None, self.read_intact(self.get_positions(stream, 1, head)).values()):
+                self.settings.apply_encoded(body)
+
+    def _register_stream(self, number: int, stream: int) -> None:
+        self._stream_numbers[stream] = number
+        self._stream_ids[number] = stream
+
+    def _publish_heads(self, stream: int, stored_head: int, effective_head: int) -> None:
+        self.vector.advance(stream, effective_head)
+        self.pending_heads.pop(stream, None)
+        if stored_head > effective_head:
+            self.pending_heads[stream] = stored_head
+        if get_kind(stream) == Kind.ADD:
+            positions = self.get_positions(stream, 1, effective_head)
+            self.add_positions.add_range(positions.start, positions.stop)
+        self.changed.notify()
+
+    def get_heads(self, kind: Kind) -> Heads:
+        return {stream: head for stream, head in self.vector.heads.items() if get_kind(stream) == kind}
+
+    def get_positions(self, stream: int, first_sequence: int, last_sequence: int) -> range:
+        start = self.get_position(Dot(stream, first_sequence))
+        return range(start, start + last_sequence - first_sequence + 1)
+
+    def get_position(self, dot: Dot) -> int:
+        return rows.create_position(self._stream_numbers[dot.stream], dot.sequence)
+
+    def get_dot(self, position: int) -> Dot:
+        number, sequence = rows.split_position(position)
+        return Dot(self._stream_ids[number], sequence)
+
+    def get_kind_at(self, position: int) -> int:
+        return get_kind(self._stream_ids[position >> rows.SEQUENCE_BITS])
+
+    def is_in_effect(self, dot: Dot) -> bool:
+        return 0 < dot.sequence <= self.vector.heads.get(dot.stream, 0)
+
+    def get_totals(self, reader: Reader | None = None) -> Totals:
+        return (reader or self.database).get_value("catalog_totals", Totals) or Totals()
+
+    @property
+    def has_damaged_settings(self) -> bool:
+        return any(self.get_kind_at(position) == Kind.SETTING for position in self.damaged_positions)
+
+    def read_intact(self, positions: Collection[int], reader: Reader | None = None) -> rows.Bodies:
+        """Return the records and gaps at `positions`, except damaged ones, whose repair it schedules."""
+        bodies = rows.read_bodies(reader or self.database, positions)
+        if len(bodies) < len(positions):
+            self.damaged_positions.update([position for position in positions if position not in bodies])
+        return bodies
+
+    def read_bodies(self, positions: Collection[int], reader: Reader | None = None) -> rows.Bodies:
+        """Return the record or gap at each of `positions`, or raise CatalogDamagedError."""
+        bodies = self.read_intact(positions, reader)
+        if len(bodies) < len(positions):
+            raise CatalogDamagedError("Catalog rows are damaged and are being repaired from other hubs. Retry.")
+        return bodies
+
+    def read_adds(self, positions: Collection[int]) -> dict[int, Add]:
+        """Return the adds of live segments among `positions`."""
+        return {position: decode_add(body) for position, body in self.read_bodies(positions).items() if body}
+
+    def look_up(
+        self, segment_ids: Iterable[str], reader: Reader | None = None, *, skip_damaged_adds: bool = False
+    ) -> Lookup:
+        result = Lookup()
+        matches = rows.search_index(reader or self.database, list(segment_ids))
+        if not matches:
+            return result
+        positions = {position for _, position in matches}
+        prune_positions = {position for position in positions if self.get_kind_at(position) == Kind.PRUNE}
+        prune_bodies = self.read_bodies(prune_positions, reader) if prune_positions else {}
+        prunes = {position: decode_prune(body) for position, body in prune_bodies.items() if body}
+        read_add_bodies = self.read_intact if skip_damaged_adds else self.read_bodies
+        add_bodies = read_add_bodies(positions - prune_positions, reader)
+        for segment_id, position in matches:
+            if prune := prunes.get(position):
+                if prune.contains(bytes.fromhex(segment_id)):
+                    result.prunes[segment_id] = prune
+            elif (body := add_bodies.get(position)) and (add := decode_add(body)).id == segment_id:
+                result.adds.setdefault(segment_id, {})[position] = add
+        return result
+
+    def get_add(self, segment_id: str) -> Add | None:
+        """Return an add of a live segment, or None for an unknown ID. Raise SegmentPrunedError for a pruned one."""
+        lookup = self.look_up([segment_id])
+        if prune := lookup.prunes.get(segment_id):
+            raise SegmentPrunedError(f"Segment {segment_id} was pruned by {prune.actor}: {prune.reason!r}.")
+        return next(iter(lookup.adds.get(segment_id, {}).values()), None)
+
+    def check_not_pruned(self, segment_id: str) -> None:
+        self.get_add(segment_id)
+
+    def list_page(
+        self, start_position: int, matches: Callable[[Add], bool] = lambda _add: True
+    ) -> tuple[list[Add], int | None]:
+        """Return a page, possibly empty, with one matching add for each live segment, and the next page's start."""
+        positions = list(itertools.islice(self.add_positions.iter_equal_or_larger(start_position), PAGE_POSITION_COUNT))
+        if not positions:
+            return [], None
+        span = range(positions[0], positions[-1] + 1)
+        adds = self.read_adds(span if len(span) == len(positions) else positions)
+        adds = {position: add for position, add in adds.items() if matches(add)}
+        for position in rows.find_duplicates(self.database, span) & adds.keys():
+            if position != self._select_listed_position(adds[position].id, matches):
+                del adds[position]
+        return list(adds.values()), span.stop if len(positions) == PAGE_POSITION_COUNT else None
+
+    def _select_listed_position(self, segment_id: str, matches: Callable[[Add], bool]) -> int | None:
+        """Choose among the matching adds of a segment: the one not marked as a duplicate, else the lowest."""
+        adds = self.look_up([segment_id]).adds.get(segment_id, {})
+        return min(
+            sorted(position for position, add in adds.items() if matches(add)),
+            key=lambda position: len(rows.find_duplicates(self.database, range(position, position + 1))),
+            default=None,
+        )
+
+    async def iterate_pages(self) -> AsyncIterator[list[Add]]:
+        """Yield every live segment, and let other tasks run between pages."""
+        position: int | None = 0
+        while position is not None:
+            adds, position = self.list_page(position)
+            yield adds
+            await asyncio.sleep(0)

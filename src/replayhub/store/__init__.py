@@ -1,0 +1,1 @@
+"""Content-addressed segment files: atomic writes, verification and the bounded cache."""

@@ -1,0 +1,187 @@
+"""A bounded cache of segment files.
+
+A cached file never counts as a copy, so it needs no fsync and may be deleted at any time. In return it is trusted only
+while this process has verified it recently and its size and modification time are unchanged.
+"""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+from collections import Counter, OrderedDict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+
+from replayhub.concurrency import KeyedLock, Signal, get_time
+from replayhub.errors import ReplayHubError
+from replayhub.store.files import CATALOG_RESERVE_BYTES, IncomingSegment, SegmentFiles
+from replayhub.store.volume import SHARDS, FileStatus, Volume
+
+MAX_ENTRY_COUNT = 100_000
+EVICTION_CANDIDATE_COUNT = 64
+DELETION_BATCH_SIZE = 256
+VERIFICATION_LIFETIME_SECONDS = 3600.0
+
+
+@dataclass(slots=True)
+class _Entry:
+    status: FileStatus
+    trusted_until: float
+
+
+class SegmentCache:
+    def __init__(
+        self, files: SegmentFiles, get_capacity_bytes: Callable[[], int], check_not_pruned: Callable[[str], None]
+    ) -> None:
+        self.files = files
+        self.get_capacity_bytes = get_capacity_bytes
+        self.is_needed: Callable[[str], bool] = lambda _segment_id: False  # Such entries are evicted last.
+        self.used_bytes = 0
+        self._volume = files.volume
+        self._check_not_pruned = check_not_pruned
+        self._entries: OrderedDict[str, _Entry] = OrderedDict()  # Least recently used first.
+        self._pin_counts: Counter[str] = Counter()
+        self._discarded: dict[str, None] = {}  # Files whose deletion is outstanding.
+        self._has_discarded = Signal()
+        self._locks = KeyedLock()
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def __contains__(self, segment_id: str) -> bool:
+        return segment_id in self._entries
+
+    async def load_entries(self) -> None:
+        """Index the files of an earlier process as unverified, and discard the pruned ones."""
+        shards = await self.files.run_blocking(lambda: [self._volume.list_ids(shard) for shard in SHARDS])
+        for segment_ids in filter(None, shards):
+            async with self._locks.hold(*segment_ids):
+                for segment_id in segment_ids:
+                    if segment_id not in self._entries and segment_id not in self._discarded:
+                        with contextlib.suppress(ReplayHubError):
+                            self._insert_entry(segment_id, is_verified=False)
+            await self.make_room(0)
+            await asyncio.sleep(0)
+
+    def is_ready(self, segment_id: str) -> bool:
+        """Return whether the file can be served as it is, and if so mark it as recently used."""
+        entry = self._entries.get(segment_id)
+        if entry is None or entry.trusted_until <= get_time() or entry.status != self._volume.get_status(segment_id):
+            return False
+        self._entries.move_to_end(segment_id)
+        return True
+
+    def get_verified_time(self, segment_id: str) -> int | None:
+        """Return the modification time, in nanoseconds, with which the file is trusted."""
+        entry = self._entries.get(segment_id)
+        return entry.status.modified_ns if entry and entry.trusted_until > get_time() else None
+
+    async def verify_entry(self, segment_id: str) -> bool:
+        """Hash a cached file, and discard it if it is damaged. Return whether it is now ready."""
+        async with self._locks.hold(segment_id):
+            if segment_id not in self._entries:
+                return False
+            if await self.files.verify_file(segment_id) and segment_id in self._entries:
+                self._insert_entry(segment_id, is_verified=True)
+                return True
+            self.discard([segment_id])
+            return False
+
+    @contextlib.contextmanager
+    def pin(self, segment_id: str) -> Iterator[None]:
+        """Exempt a segment from eviction, but not from `discard`, between its download and its use."""
+        self._pin_counts[segment_id] += 1
+        try:
+            yield
+        finally:
+            self._pin_counts[segment_id] -= 1
+            if not self._pin_counts[segment_id]:
+                del self._pin_counts[segment_id]
+
+    async def insert(self, incoming: IncomingSegment) -> None:
+        async with self._locks.hold(incoming.id):
+            try:
+                await incoming.publish()
+            except BaseException:
+                self._discard_file(incoming.id)  # A cancelled rename still completes.
+                raise
+            self._insert_entry(incoming.id, is_verified=True)
+
+    async def move_in(self, segment_id: str, source: Volume) -> None:
+        """Take over a file that `source` no longer needs."""
+        async with self._locks.hold(segment_id):
+            await self.files.run_blocking(lambda: source.move_file(segment_id, self._volume))
+            with contextlib.suppress(ReplayHubError):
+                self._insert_entry(segment_id, is_verified=False)
+
+    async def move_out(self, segment_id: str, destination: Volume) -> None:
+        async with self._locks.hold(segment_id):
+            if self.is_ready(segment_id):
+                await self.files.run_blocking(lambda: self._volume.move_file(segment_id, destination))
+                self._remove_entry(segment_id)
+
+    def discard(self, segment_ids: Iterable[str]) -> None:
+        """Stop serving `segment_ids` now. Their files are deleted in the background."""
+        for segment_id in segment_ids:
+            if segment_id in self._entries:
+                self._discard_file(segment_id)
+
+    def has_room_for(self, size: int) -> bool:
+        """Return whether `size` bytes fit without the eviction of a needed entry."""
+        if self._get_excess_bytes(size) <= 0:
+            return True
+        return any(not self.is_needed(segment_id) for segment_id in self._list_eviction_candidates())
+
+    async def make_room(self, size: int, extra_disk_bytes: int = 0) -> None:
+        """Evict entries until `size` bytes fit in the cache, and `extra_disk_bytes` more on its disk."""
+        excess_bytes = self._get_excess_bytes(size, extra_disk_bytes)
+        while excess_bytes > 0 and (candidates := self._list_eviction_candidates()):
+            victim = next(itertools.filterfalse(self.is_needed, candidates), candidates[0])
+            excess_bytes -= self._entries[victim].status.size
+            self._discard_file(victim)
+        await self._delete_batch()
+
+    async def delete_discarded(self) -> None:
+        """Wait for discarded files, and delete one batch of them."""
+        await self._has_discarded.wait_until(lambda: self._discarded)
+        await self._delete_batch()
+
+    async def _delete_batch(self) -> None:
+        batch = list(itertools.islice(self._discarded, DELETION_BATCH_SIZE))
+        async with self._locks.hold(*batch):
+            # No promise counts a cached file. An open file or memory map keeps its bytes after the unlink.
+            if batch := [segment_id for segment_id in batch if segment_id in self._discarded]:
+                await self.files.run_blocking(functools.partial(self._volume.delete_files, batch))
+            for segment_id in batch:
+                self._discarded.pop(segment_id, None)
+
+    def _get_excess_bytes(self, size: int, extra_disk_bytes: int = 0) -> int:
+        over_capacity = self.used_bytes + self.files.incoming_bytes + size - self.get_capacity_bytes()
+        over_disk = size + extra_disk_bytes + CATALOG_RESERVE_BYTES - self.files.get_spare_bytes()
+        return max(over_capacity, over_disk, len(self._entries) - MAX_ENTRY_COUNT)
+
+    def _list_eviction_candidates(self) -> list[str]:
+        unpinned = (segment_id for segment_id in self._entries if segment_id not in self._pin_counts)
+        return list(itertools.islice(unpinned, EVICTION_CANDIDATE_COUNT))
+
+    def _insert_entry(self, segment_id: str, *, is_verified: bool) -> None:
+        try:
+            self._check_not_pruned(segment_id)  # R8: a prune may have taken effect during the transfer.
+        except ReplayHubError:
+            self._discard_file(segment_id)
+            raise
+        self._remove_entry(segment_id)
+        self._discarded.pop(segment_id, None)
+        if status := self._volume.get_status(segment_id):
+            lifetime_seconds = VERIFICATION_LIFETIME_SECONDS if is_verified else 0.0
+            self._entries[segment_id] = _Entry(status, get_time() + lifetime_seconds)
+            self.used_bytes += status.size
+
+    def _remove_entry(self, segment_id: str) -> None:
+        if entry := self._entries.pop(segment_id, None):
+            self.used_bytes -= entry.status.size
+
+    def _discard_file(self, segment_id: str) -> None:
+        self._remove_entry(segment_id)
+        self._discarded[segment_id] = None
+        self._has_discarded.notify()

@@ -1,0 +1,97 @@
+"""A node's `data/` directory: its lock, and the evidence that it is not an older copy (R12, R16).
+
+`identity` is an empty file whose inode number and change time no file-level copy can preserve. `marker` records both,
+and the database's commit count. It is rewritten after each commit, so a tool that restores only changed files restores
+it too, which leaves its modification time earlier than its change time.
+"""
+
+import contextlib
+import fcntl
+import io
+import os
+import shutil
+import struct
+from pathlib import Path
+
+from replayhub.errors import ConfigurationError
+from replayhub.store.disk import sync_path
+
+MARKER_VERSION = 1
+RESERVE_FILE_BYTES = 24 * 1024 * 1024
+
+_MARKER = struct.Struct("<QQQQ")  # Version, inode number, change time in nanoseconds, commit count.
+
+
+def initialize_data_directory(path: Path, *, needs_recovery: bool = False) -> None:
+    """Create the directory of a node that has never run. With `needs_recovery`, it starts like a rebuilt node."""
+    directory = DataDirectory(path, rebuild=True)
+    if not needs_recovery:
+        directory.record_commit(0)
+    directory.close()
+
+
+class DataDirectory:
+    def __init__(self, path: Path, *, rebuild: bool = False) -> None:
+        self.path = path
+        self.database_path = path / "catalog.db"
+        if not rebuild and not (path / "identity").exists() and not self.database_path.exists():
+            raise ConfigurationError(
+                f"The data directory {path} is missing or empty. If its disk is not mounted, mount it. "
+                "If the data is lost, start with --rebuild to recover from the hubs."
+            )
+        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._identity = self._open_file("identity")
+        try:
+            fcntl.flock(self._identity, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            self._identity.close()
+            raise ConfigurationError(f"Another process is using the data directory {path}. Stop it first.") from None
+        status = os.fstat(self._identity.fileno())
+        self._fingerprint = (MARKER_VERSION, status.st_ino, status.st_ctime_ns)
+        self._marker = self._open_file("marker")
+        self._is_marker_synced = False
+
+    def _open_file(self, name: str) -> io.FileIO:
+        return io.FileIO(os.open(self.path / name, os.O_RDWR | os.O_CREAT, 0o600), "r+")
+
+    def close(self) -> None:
+        self._marker.close()
+        self._identity.close()
+
+    def is_stale(self, commit_count: int) -> bool:
+        """Return whether a database with `commit_count` commits may lack something that this node acknowledged."""
+        content = os.pread(self._marker.fileno(), _MARKER.size, 0)
+        status = os.fstat(self._marker.fileno())
+        if len(content) != _MARKER.size or status.st_mtime_ns != status.st_ctime_ns:
+            return True
+        *fingerprint, recorded_count = _MARKER.unpack(content)
+        return tuple(fingerprint) != self._fingerprint or recorded_count > commit_count
+
+    def record_commit(self, commit_count: int) -> None:
+        """Declare the directory current. A stale node's first commit states that it is recovering, so that survives."""
+        os.pwrite(self._marker.fileno(), _MARKER.pack(*self._fingerprint, commit_count), 0)
+        if not self._is_marker_synced:  # Later counts need no sync: a count that is too low raises no false alarm.
+            os.fsync(self._marker.fileno())
+            sync_path(self.path)
+            self._is_marker_synced = True
+
+    def set_database_aside(self) -> Path:
+        """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
+        self._marker.truncate(0)
+        os.fsync(self._marker.fileno())
+        self._is_marker_synced = False
+        for suffix in ("-wal", "-shm", ""):
+            with contextlib.suppress(FileNotFoundError):
+                (self.path / f"catalog.db{suffix}").replace(self.path / f"damaged.db{suffix}")
+        return self.path / "damaged.db"
+
+    def allocate_reserve(self) -> None:
+        """Hold some disk space back for the catalog, in case another program fills the disk."""
+        if shutil.disk_usage(self.path).free < 2 * RESERVE_FILE_BYTES:
+            self.release_reserve()
+            return
+        with self._open_file("reserve") as file:
+            os.posix_fallocate(file.fileno(), 0, RESERVE_FILE_BYTES)
+
+    def release_reserve(self) -> None:
+        (self.path / "reserve").unlink(missing_ok=True)  # The file holds no data.

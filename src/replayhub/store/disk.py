@@ -1,0 +1,179 @@
+"""A `Volume` on a Linux file system: `ROOT/ab/ab12...`, with `ROOT/tmp` and `ROOT/quarantine`."""
+
+import contextlib
+import errno
+import io
+import os
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Self
+
+from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.names import is_segment_id
+from replayhub.store.volume import Chunk, FileStatus
+
+MAX_QUARANTINED_FILE_COUNT = 100
+
+
+@contextlib.contextmanager
+def translate_os_errors() -> Iterator[None]:
+    """Fail the request, not the node: a file whose write failed is discarded and never acknowledged."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in {errno.ENOSPC, errno.EDQUOT}:
+            raise StorageFullError("The disk is full. Free disk space, or prune segments.") from error
+        raise UnavailableError(f"A disk operation failed: {error.strerror}.") from error
+
+
+def sync_path(path: str | Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+class DiskFile:
+    def __init__(self, file: io.FileIO) -> None:
+        self._file = file
+        self.size = os.fstat(file.fileno()).st_size
+
+    @translate_os_errors()
+    def read(self, offset: int, length: int) -> Chunk:
+        return os.pread(self._file.fileno(), length, offset)
+
+    def read_cached(self, offset: int, length: int) -> Chunk | None:
+        buffer = bytearray(length)
+        try:
+            del buffer[os.preadv(self._file.fileno(), [buffer], offset, os.RWF_NOWAIT) :]
+        except OSError:
+            return None
+        return buffer
+
+    def close(self) -> None:
+        self._file.close()
+
+
+class DiskTemporaryFile(DiskFile):
+    def __init__(self, volume: "DiskVolume") -> None:
+        descriptor, path = tempfile.mkstemp(dir=volume.root / "tmp")
+        super().__init__(io.FileIO(descriptor, "r+"))
+        self._volume = volume
+        self._temporary_path: Path | None = Path(path)
+
+    @translate_os_errors()
+    def append(self, chunks: Sequence[Chunk]) -> None:
+        start = self.size
+        for chunk in chunks:
+            remaining = memoryview(chunk)
+            self.size += len(remaining)
+            while remaining:
+                remaining = remaining[self._file.write(remaining) :]
+        if self._volume.is_durable:
+            # Starts writeback, so that the final fsync has little left to do. Dirty pages stay in the page cache.
+            os.posix_fadvise(self._file.fileno(), start, self.size - start, os.POSIX_FADV_DONTNEED)
+
+    @translate_os_errors()
+    def sync(self) -> None:
+        os.fsync(self._file.fileno())
+
+    @translate_os_errors()
+    def publish(self, segment_id: str) -> None:
+        if self._temporary_path:
+            self._temporary_path.replace(self._volume.prepare_path(segment_id))
+            self._temporary_path = None
+
+    def close(self) -> None:
+        if self._temporary_path:
+            # R5: these bytes were never published, so no acknowledgement counted them.
+            self._temporary_path.unlink(missing_ok=True)
+        super().close()
+
+
+class DiskVolume:
+    def __init__(self, root: Path, *, is_durable: bool) -> None:
+        self.root = root.resolve()
+        self.is_durable = is_durable
+        # R5: temporary files were never published, so no acknowledgement counted them.
+        shutil.rmtree(root / "tmp", ignore_errors=True)
+        for name in ("tmp", "quarantine"):
+            (root / name).mkdir(parents=True, exist_ok=True)
+        self._shards = {path.name for path in root.glob("??")}
+        if is_durable:
+            # A killed process may have left a rename unsynced. This process may vouch for that file.
+            for directory in (*(root / shard for shard in self._shards), root, root.parent):
+                sync_path(directory)
+
+    def get_path(self, segment_id: str) -> str:
+        return f"{self.root}/{segment_id[:2]}/{segment_id}"
+
+    def prepare_path(self, segment_id: str) -> str:
+        shard = segment_id[:2]
+        if shard not in self._shards or not (self.root / shard).is_dir():
+            self._shards.discard(shard)
+            (self.root / shard).mkdir(exist_ok=True)
+            if self.is_durable:
+                sync_path(self.root)
+            self._shards.add(shard)
+        return self.get_path(segment_id)
+
+    @translate_os_errors()
+    def create_temporary_file(self) -> DiskTemporaryFile:
+        return DiskTemporaryFile(self)
+
+    @translate_os_errors()
+    def open_file(self, segment_id: str) -> DiskFile | None:
+        try:
+            return DiskFile(io.FileIO(self.get_path(segment_id)))
+        except FileNotFoundError:
+            return None
+
+    def get_status(self, segment_id: str) -> FileStatus | None:
+        try:
+            status = os.stat(self.get_path(segment_id))  # noqa: PTH116 - runs once for each delivery.
+        except OSError:
+            return None
+        return FileStatus(status.st_size, status.st_mtime_ns)
+
+    @translate_os_errors()
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self.root).free
+
+    @translate_os_errors()
+    def list_ids(self, shard: str) -> list[str]:
+        return sorted(path.name for path in (self.root / shard).glob(f"{shard}*") if is_segment_id(path.name))
+
+    @translate_os_errors()
+    def sync_file(self, segment_id: str) -> None:
+        sync_path(self.get_path(segment_id))
+
+    @translate_os_errors()
+    def sync_names(self, segment_ids: Iterable[str]) -> None:
+        for segment_id in {segment_id[:2]: segment_id for segment_id in segment_ids}.values():
+            sync_path(Path(self.prepare_path(segment_id)).parent)
+
+    @translate_os_errors()
+    def move_file(self, segment_id: str, destination: Self) -> bool:
+        try:
+            Path(self.get_path(segment_id)).replace(destination.prepare_path(segment_id))
+        except FileNotFoundError:
+            return False
+        return True
+
+    @translate_os_errors()
+    def delete_files(self, segment_ids: Iterable[str]) -> None:
+        for segment_id in segment_ids:
+            Path(self.get_path(segment_id)).unlink(missing_ok=True)
+
+    @translate_os_errors()
+    def quarantine_file(self, segment_id: str) -> None:
+        directory = self.root / "quarantine"
+        with contextlib.suppress(FileNotFoundError):
+            Path(self.get_path(segment_id)).replace(directory / segment_id)
+            # Quarantined files failed verification, so none of them counts as a copy.
+            by_age = sorted(directory.iterdir(), key=lambda path: path.stat().st_ctime)
+            for path in by_age[:-MAX_QUARANTINED_FILE_COUNT]:
+                path.unlink()

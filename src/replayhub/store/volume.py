@@ -1,0 +1,67 @@
+"""The file operations that protocol code may use. `DiskVolume` implements them; so does a simulated disk.
+
+Except for `open_file`, `get_status`, `get_free_bytes` and `read_cached`, methods block and run in a `BlockingRunner`.
+A write that the disk cannot hold raises StorageFullError.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Protocol, Self
+
+Chunk = bytes | bytearray | memoryview
+
+SHARDS = tuple(f"{index:02x}" for index in range(256))
+
+
+class FileStatus(NamedTuple):
+    size: int
+    modified_ns: int
+
+
+class ReadableFile(Protocol):
+    size: int
+
+    def read(self, offset: int, length: int) -> Chunk: ...
+
+    def read_cached(self, offset: int, length: int) -> Chunk | None:
+        """Return up to `length` bytes if that needs no disk access."""
+
+    def close(self) -> None: ...
+
+
+class TemporaryFile(ReadableFile, Protocol):
+    """A file that is deleted on `close` or at the next start, unless it was published."""
+
+    def append(self, chunks: Sequence[Chunk]) -> None: ...
+
+    def sync(self) -> None: ...
+
+    def publish(self, segment_id: str) -> None:
+        """Give the file its final name atomically, replacing any file of that name."""
+
+
+class Volume(Protocol):
+    def create_temporary_file(self) -> TemporaryFile: ...
+
+    def open_file(self, segment_id: str) -> ReadableFile | None: ...
+
+    def get_status(self, segment_id: str) -> FileStatus | None: ...
+
+    def get_path(self, segment_id: str) -> str: ...
+
+    def get_free_bytes(self) -> int: ...
+
+    def list_ids(self, shard: str) -> list[str]:
+        """Return the IDs that start with `shard`, in order."""
+
+    def sync_file(self, segment_id: str) -> None: ...
+
+    def sync_names(self, segment_ids: Iterable[str]) -> None:
+        """Make the directory entries of `segment_ids`, or their absence, durable."""
+
+    def move_file(self, segment_id: str, destination: Self) -> bool:
+        """Move a file to another volume of the same node, and return whether it existed."""
+
+    def delete_files(self, segment_ids: Iterable[str]) -> None: ...
+
+    def quarantine_file(self, segment_id: str) -> None:
+        """Move a damaged file, if it exists, to where it is never served but an operator can inspect it."""
