@@ -1,0 +1,1 @@
+"""The versioned API between processes: messages, HTTPS server and client, and admission control."""

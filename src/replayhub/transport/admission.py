@@ -1,0 +1,82 @@
+"""Admission control (R18). Each class of work has its own pool, which reserves its capacity."""
+
+import asyncio
+import contextlib
+import random
+from collections import Counter, deque
+from collections.abc import AsyncIterator
+
+from replayhub.errors import OverloadedError
+
+RETRY_AFTER_SECONDS = (0.2, 1.0)
+
+
+class AdmissionPool:
+    """Bounds concurrent work. A free slot goes to the waiting client that holds the fewest."""
+
+    def __init__(
+        self,
+        name: str,
+        generator: random.Random,
+        *,
+        slot_count: int,
+        client_slot_count: int,
+        client_queue_length: int = 16,
+        queue_timeout_seconds: float = 2.0,
+    ) -> None:
+        self.name = name
+        self.refused_count = 0
+        self._generator = generator
+        self._slot_count = slot_count
+        self._client_slot_count = client_slot_count
+        self._client_queue_length = client_queue_length
+        self._queue_timeout_seconds = queue_timeout_seconds
+        self._active_counts: Counter[str] = Counter()
+        self._queues: dict[str, deque[asyncio.Event]] = {}
+
+    @property
+    def active_count(self) -> int:
+        return self._active_counts.total()
+
+    @contextlib.asynccontextmanager
+    async def admit(self, client: str) -> AsyncIterator[None]:
+        if len(self._queues.get(client, ())) >= self._client_queue_length:
+            raise self._create_refusal()
+        granted = asyncio.Event()
+        self._queues.setdefault(client, deque()).append(granted)
+        self._grant_slots()
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._queue_timeout_seconds):
+                    await granted.wait()
+            if not granted.is_set():
+                raise self._create_refusal()
+            yield
+        finally:
+            if granted.is_set():
+                self._active_counts[client] -= 1
+            else:
+                self._dequeue(client, granted)
+            self._grant_slots()
+
+    def _grant_slots(self) -> None:
+        while self._queues and self.active_count < self._slot_count:
+            client = min(self._queues, key=self._active_counts.__getitem__)
+            if self._active_counts[client] >= self._client_slot_count:
+                return
+            granted = self._queues[client][0]
+            self._dequeue(client, granted)
+            self._active_counts[client] += 1
+            granted.set()
+
+    def _dequeue(self, client: str, waiter: asyncio.Event) -> None:
+        queue = self._queues.pop(client)
+        queue.remove(waiter)
+        if queue:
+            self._queues[client] = queue  # Reinserted last, so that ties rotate.
+
+    def _create_refusal(self) -> OverloadedError:
+        self.refused_count += 1
+        return OverloadedError(
+            f"Too many {self.name} are in progress. Retry later.", self._generator.uniform(*RETRY_AFTER_SECONDS)
+        )

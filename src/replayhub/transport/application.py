@@ -1,0 +1,204 @@
+"""Translates HTTP requests into calls of a `Service`, as an RSGI application."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import re
+import urllib.parse
+from collections.abc import AsyncIterator
+from typing import Any
+
+import msgspec
+from granian.rsgi import RSGIProtocolClosed, RSGIReadError, Scope
+
+from replayhub.errors import (
+    AuthenticationError,
+    InvalidRequestError,
+    LimitExceededError,
+    NotFoundError,
+    RangeNotSatisfiableError,
+    ReplayHubError,
+    UnavailableError,
+    UnreachableError,
+)
+from replayhub.names import validate_segment_id
+from replayhub.store.volume import Chunk
+from replayhub.transport.messages.base import (
+    JSON_TYPE,
+    MSGPACK_TYPE,
+    REPLICAS_PATH,
+    SEGMENTS_PATH,
+    ErrorResponse,
+    Upload,
+    get_request_path,
+)
+from replayhub.transport.service import Service
+
+logger = logging.getLogger(__name__)
+
+MAX_MESSAGE_BYTES = 16 * 1024 * 1024
+INACTIVITY_TIMEOUT_SECONDS = 30.0
+LINGER_SECONDS = 2.0
+
+Headers = list[tuple[str, str]]
+
+
+def parse_range(header: str | None, size: int) -> tuple[int, int] | None:
+    """Return the start and exclusive stop of a single byte range. Other forms are ignored, as RFC 9110 allows."""
+    match = re.fullmatch(r"bytes=([0-9]{0,18})-([0-9]{0,18})", header or "")
+    if not match or not any(match.groups()):
+        return None
+    first, last = match.groups()
+    start = int(first) if first else max(0, size - int(last))
+    stop = min(size, int(last) + 1) if first and last else size
+    if start >= stop:
+        raise RangeNotSatisfiableError(f"The range {header} is outside the segment's {size} bytes.")
+    return start, stop
+
+
+class Exchange:
+    """One HTTP request and its response."""
+
+    def __init__(self, scope: Scope, protocol: Any) -> None:
+        self.scope = scope
+        self._protocol = protocol
+        self._reader = protocol.reader()
+        self._writer: Any = None
+        self._uses_msgpack = scope.headers.get("accept") == MSGPACK_TYPE
+        length = scope.headers.get("content-length")  # The HTTP parser has validated it.
+        self.content_length = None if length is None or "transfer-encoding" in scope.headers else int(length)
+        self._unread_bytes = math.inf if "transfer-encoding" in scope.headers else self.content_length or 0
+
+    def get_token(self) -> str:
+        scheme, _, token = str(self.scope.headers.get("authorization") or "").partition(" ")
+        if scheme.lower() != "bearer":
+            raise AuthenticationError("The request has no token. Send the header 'Authorization: Bearer TOKEN'.")
+        return token.strip()
+
+    async def read_chunks(self) -> AsyncIterator[Chunk]:
+        while self._unread_bytes:
+            try:
+                async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
+                    chunk, is_last = await self._reader.read()
+            except (TimeoutError, RSGIReadError) as error:
+                self._unread_bytes = 0
+                raise UnreachableError("The request body stopped before its end.") from error
+            self._unread_bytes = 0 if is_last else self._unread_bytes - len(chunk)
+            yield chunk
+
+    async def read_message(self, message_type: type[Any]) -> Any:
+        body = bytearray()
+        async for chunk in self.read_chunks():
+            body += chunk
+            if max(len(body), self.content_length or 0) > MAX_MESSAGE_BYTES:
+                raise LimitExceededError(f"The request body exceeds the limit of {MAX_MESSAGE_BYTES} bytes.")
+        try:
+            if self.scope.headers.get("content-type") == MSGPACK_TYPE:
+                return msgspec.msgpack.decode(body, type=message_type)
+            return msgspec.json.decode(body or b"{}", type=message_type)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise InvalidRequestError(f"Invalid request body: {error}.") from error
+
+    async def discard_body(self) -> None:
+        """Closing a connection with unread bytes resets it, which can destroy the response before it is read."""
+        with contextlib.suppress(TimeoutError, UnreachableError):
+            async with asyncio.timeout(LINGER_SECONDS):
+                async for _ in self.read_chunks():
+                    pass
+
+    def send_message(self, message: object, status: int = 200, headers: Headers | None = None) -> None:
+        content_type, codec = (MSGPACK_TYPE, msgspec.msgpack) if self._uses_msgpack else (JSON_TYPE, msgspec.json)
+        self._protocol.write_bytes(status, [("content-type", content_type), *(headers or [])], codec.encode(message))
+
+    def send_error(self, error: ReplayHubError) -> None:
+        if self._writer:
+            self._writer.abort()
+            return
+        response = ErrorResponse(type(error).__name__, str(error))
+        headers = []
+        if isinstance(error, UnavailableError):
+            response.retry_after_seconds = error.retry_after_seconds
+            headers.append(("retry-after", str(max(1, math.ceil(error.retry_after_seconds)))))
+        elif isinstance(error, AuthenticationError):
+            headers.append(("www-authenticate", "Bearer"))
+        self.send_message(response, error.http_status, headers)
+
+    def start_stream(self, status: int, headers: Headers) -> None:
+        self._writer = self._protocol.writer(status, headers)
+
+    async def send_chunk(self, chunk: Chunk) -> None:
+        try:
+            async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
+                await self._writer.write_bytes(chunk)
+        except (TimeoutError, RSGIProtocolClosed) as error:
+            raise UnreachableError("The client stopped reading the response.") from error
+
+
+class Application:
+    def __init__(self, service: Service) -> None:
+        self._service = service
+        self._request_types = {get_request_path(request_type): request_type for request_type in service.routes}
+
+    async def __call__(self, scope: Scope, protocol: Any) -> None:
+        exchange = Exchange(scope, protocol)
+        try:
+            await self._dispatch(exchange)
+        except ReplayHubError as error:
+            exchange.send_error(error)
+        except Exception:
+            logger.exception("Unexpected error in %s %r", scope.method, scope.path)
+            exchange.send_error(UnavailableError("Internal error. The node's log has the details."))
+        else:
+            return
+        await exchange.discard_body()
+
+    async def _dispatch(self, exchange: Exchange) -> None:
+        method, path = exchange.scope.method, exchange.scope.path
+        if method == "POST" and (request_type := self._request_types.get(path)):
+            principal = self._service.authenticate(exchange.get_token())
+            request = await exchange.read_message(request_type)
+            exchange.send_message(await self._service.handle_request(principal, request))
+        elif method == "GET" and path.startswith(SEGMENTS_PATH):
+            await self._send_segment(exchange, validate_segment_id(path.removeprefix(SEGMENTS_PATH)))
+        elif method == "PUT" and path.startswith((SEGMENTS_PATH, REPLICAS_PATH)):
+            await self._receive_segment(exchange, validate_segment_id(path.split("/", 3)[3]))
+        elif method == "GET" and path in {"/healthz", "/readyz"}:
+            if path == "/readyz":
+                self._service.check_ready()
+            exchange.send_message({"status": "ok"})
+        else:
+            raise NotFoundError(f"There is no route {method} {path!r:.200}.")
+
+    async def _receive_segment(self, exchange: Exchange, segment_id: str) -> None:
+        principal = self._service.authenticate(exchange.get_token())
+        if exchange.content_length is None:
+            raise InvalidRequestError("An upload needs a Content-Length header.")
+        fields = dict(urllib.parse.parse_qsl(exchange.scope.query_string)) | {
+            "id": segment_id,
+            "size": exchange.content_length,
+            "is_replica": exchange.scope.path.startswith(REPLICAS_PATH),
+        }
+        try:
+            upload = msgspec.convert(fields, Upload)
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"Invalid query parameter: {error}.") from error
+        exchange.send_message(await self._service.put_segment(principal, upload, exchange.read_chunks()))
+
+    async def _send_segment(self, exchange: Exchange, segment_id: str) -> None:
+        token = exchange.get_token()
+        async with self._service.open_segment(self._service.authenticate(token), segment_id) as source:
+            byte_range = parse_range(exchange.scope.headers.get("range"), source.size)
+            start, stop = byte_range or (0, source.size)
+            headers = [
+                ("content-type", "application/octet-stream"),
+                ("content-length", str(stop - start)),
+                ("accept-ranges", "bytes"),
+                ("cache-control", "no-store"),
+            ]
+            if byte_range:
+                headers.append(("content-range", f"bytes {start}-{stop - 1}/{source.size}"))
+            exchange.start_stream(206 if byte_range else 200, headers)
+            async for chunk in source.read_chunks(start, stop):
+                self._service.authenticate(token)  # A revocation also ends transfers that are in progress.
+                await exchange.send_chunk(chunk)

@@ -1,0 +1,111 @@
+"""The blocking HTTPS client of agents and commands. It is safe in threads, after a fork, and when pickled."""
+
+import contextlib
+import functools
+import os
+import ssl
+import urllib.parse
+import urllib.request
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import cast
+
+import msgspec
+import urllib3
+
+from replayhub.errors import ConfigurationError, UnreachableError
+from replayhub.store.volume import Chunk
+from replayhub.transport.kit import Kit
+from replayhub.transport.messages.base import (
+    MSGPACK_TYPE,
+    SEGMENTS_PATH,
+    R,
+    Request,
+    Upload,
+    UploadResult,
+    get_request_path,
+    get_response_type,
+)
+from replayhub.transport.responses import decode_error, decode_response
+
+INACTIVITY_TIMEOUT_SECONDS = 30.0
+DOWNLOAD_CHUNK_BYTES = 1024 * 1024
+
+
+@functools.lru_cache(maxsize=64)
+def _get_pool(_process_id: int, ca_certificate: str, proxy_url: str | None) -> urllib3.PoolManager:
+    """Return this process's connections. A forked child must not use its parent's TLS sessions."""
+    try:
+        context = ssl.create_default_context(cadata=ca_certificate)
+    except (ssl.SSLError, TypeError) as error:
+        raise ConfigurationError("The kit's ca_certificate is not a PEM certificate. Copy the kit again.") from error
+    if proxy_url is None:
+        return urllib3.PoolManager(num_pools=64, maxsize=32, ssl_context=context)
+    credentials = urllib3.util.parse_url(proxy_url).auth
+    headers = urllib3.make_headers(proxy_basic_auth=credentials and urllib.parse.unquote(credentials))
+    return urllib3.ProxyManager(proxy_url, num_pools=64, maxsize=32, proxy_headers=headers, ssl_context=context)
+
+
+@dataclass(frozen=True)
+class BlockingChannel:
+    """Sends each request once. It raises the node's ReplayHubError, or UnreachableError."""
+
+    kit: Kit
+    url: str
+
+    def call(self, request: Request[R], timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS) -> R:
+        path, body = get_request_path(type(request)), msgspec.msgpack.encode(request)
+        with self._open_response("POST", path, {"content-type": MSGPACK_TYPE}, body, timeout_seconds) as response:
+            return cast(
+                "R", decode_response(self.url, response.status, response.data, get_response_type(type(request)))
+            )
+
+    def put_segment(self, upload: Upload, chunks: Iterable[Chunk]) -> UploadResult:
+        headers = {"content-length": str(upload.size)}
+        with self._open_response("PUT", upload.get_path(), headers, chunks, INACTIVITY_TIMEOUT_SECONDS) as response:
+            return cast("UploadResult", decode_response(self.url, response.status, response.data, UploadResult))
+
+    @contextlib.contextmanager
+    def get_segment(
+        self, segment_id: str, timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS
+    ) -> Iterator[tuple[int, Iterator[bytes]]]:
+        """Yield the size of a segment and its bytes, which the caller must verify."""
+        with self._open_response("GET", SEGMENTS_PATH + segment_id, {}, None, timeout_seconds) as response:
+            if response.status != 200:
+                raise decode_error(self.url, response.status, response.data)
+            yield int(response.headers["content-length"]), response.stream(DOWNLOAD_CHUNK_BYTES)
+
+    def _get_proxy_url(self) -> str | None:
+        """An agent and its site are in one hospital, so only operators use the standard proxy variables."""
+        host = urllib.parse.urlsplit(self.url).hostname or ""
+        if self.kit.role == "agent" or host in {"127.0.0.1", "localhost"} or urllib.request.proxy_bypass(host):
+            return None
+        return urllib.request.getproxies().get("https")
+
+    @contextlib.contextmanager
+    def _open_response(
+        self, method: str, path: str, headers: dict[str, str], body: object, timeout_seconds: float
+    ) -> Iterator[urllib3.BaseHTTPResponse]:
+        pool = _get_pool(os.getpid(), self.kit.ca_certificate, self._get_proxy_url())
+        try:
+            response = pool.urlopen(
+                method,
+                self.url + path,
+                body=body,
+                headers={"authorization": f"Bearer {self.kit.token}", "accept": MSGPACK_TYPE, **headers},
+                timeout=timeout_seconds,
+                retries=False,
+                redirect=False,
+                preload_content=False,
+            )
+            try:
+                yield response
+            finally:
+                response.close()  # Closes the connection only if the body was not read to its end.
+                response.release_conn()
+        except urllib3.exceptions.HTTPError as error:
+            if error.args and isinstance(cause := error.args[0], ssl.SSLCertVerificationError):
+                raise ConfigurationError(
+                    f"The certificate of {self.url} is not trusted: {cause.verify_message}. Check the kit."
+                ) from error
+            raise UnreachableError(f"Cannot reach {self.url}: {error.__cause__ or error}.") from error

@@ -1,0 +1,161 @@
+"""The `Channel` with which hubs and sites reach a hub over HTTPS. TLS runs in pyreqwest's native threads."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Iterator
+from datetime import timedelta
+from typing import Self, cast
+
+import msgspec
+from pyreqwest.client import Client, ClientBuilder
+from pyreqwest.exceptions import PyreqwestError
+from pyreqwest.proxy import ProxyBuilder
+from pyreqwest.request import RequestBuilder
+from pyreqwest.response import Response
+
+from replayhub.concurrency import cancel_tasks, get_time
+from replayhub.errors import UnreachableError
+from replayhub.store.volume import Chunk
+from replayhub.transport.messages.base import (
+    MSGPACK_TYPE,
+    SEGMENTS_PATH,
+    R,
+    Request,
+    Upload,
+    UploadResult,
+    get_request_path,
+    get_response_type,
+)
+from replayhub.transport.responses import decode_error, decode_response
+from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
+
+CONNECT_TIMEOUT = timedelta(seconds=10)
+IDLE_CONNECTION_TIMEOUT = timedelta(seconds=180)  # Below the server's, and below that of common firewalls.
+INACTIVITY_TIMEOUT_SECONDS = 30.0
+DOWNLOAD_CHUNK_BYTES = 512 * 1024
+MESSAGE_CHUNK_BYTES = 64 * 1024
+
+
+def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
+    """Trust `trusted_pem` besides the system's roots. Without `proxy_url`, the standard proxy variables apply."""
+    builder = ClientBuilder()
+    for certificate in trusted_pem.split(ssl.PEM_HEADER)[1:]:
+        builder = builder.add_root_certificate_pem((ssl.PEM_HEADER + certificate).encode())
+    if proxy_url:
+        builder = builder.proxy(ProxyBuilder.all(proxy_url))
+    return (
+        builder.runtime_multithreaded(True)
+        .https_only(True)
+        .http1_only()
+        .follow_redirects(False)
+        .connect_timeout(CONNECT_TIMEOUT)
+        .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+        .default_headers({"accept": MSGPACK_TYPE, "accept-encoding": "identity"})
+        .build()
+    )
+
+
+@contextlib.contextmanager
+def _translate_client_errors(url: str) -> Iterator[None]:
+    try:
+        yield
+    except TimeoutError as error:
+        raise UnreachableError(f"{url} did not answer in time.") from error
+    except PyreqwestError as error:
+        causes = getattr(error, "details", {}).get("causes")
+        raise UnreachableError(f"Cannot reach {url}: {causes[-1]['message'] if causes else error}.") from error
+
+
+class _RequestBody:
+    """Feeds chunks to pyreqwest, which would otherwise keep reading them after the request ended or was cancelled."""
+
+    def __init__(self, chunks: AsyncIterator[Chunk], inactivity: asyncio.Timeout) -> None:
+        self._chunks = chunks
+        self._inactivity = inactivity
+        self._is_closed = False
+        self._read: asyncio.Future[Chunk | None] | None = None
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> memoryview:
+        if not self._is_closed:
+            self._read = asyncio.create_task(self._read_chunk())
+            await asyncio.wait([self._read])
+        # A body that ends before its Content-Length aborts the connection, so the receiver cannot take it as complete.
+        if self._is_closed or self._inactivity.expired() or not self._read or (chunk := self._read.result()) is None:
+            raise StopAsyncIteration
+        self._inactivity.reschedule(get_time() + INACTIVITY_TIMEOUT_SECONDS)
+        return memoryview(chunk)
+
+    async def _read_chunk(self) -> Chunk | None:
+        return await anext(self._chunks, None)
+
+    async def aclose(self) -> None:
+        self._is_closed = True
+        await cancel_tasks([self._read] if self._read else [])
+
+
+class HttpsChannel:
+    def __init__(self, client: Client, url: str, token: str) -> None:
+        self._client = client
+        self._url = url
+        self._token = token
+
+    async def call(self, request: Request[R], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS) -> R:
+        builder = self._build_request("POST", get_request_path(type(request)))
+        builder = builder.header("content-type", MSGPACK_TYPE).body_bytes(msgspec.msgpack.encode(request))
+        async with self._open_response(builder, timeout_seconds) as response:
+            chunks = self._read_chunks(response, MESSAGE_CHUNK_BYTES, timeout_seconds)
+            body = b"".join([chunk async for chunk in chunks])
+            response_type = get_response_type(type(request))
+            return cast("R", decode_response(self._url, response.status, body, response_type))
+
+    async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult:
+        builder = self._build_request("PUT", upload.get_path()).header("content-length", str(upload.size))
+        with _translate_client_errors(self._url):
+            async with (
+                asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS) as inactivity,
+                contextlib.aclosing(_RequestBody(chunks, inactivity)) as request_body,
+            ):
+                response = await builder.body_stream(request_body).build().send()
+                body = await response.bytes()
+        return cast("UploadResult", decode_response(self._url, response.status, body, UploadResult))
+
+    @contextlib.asynccontextmanager
+    async def get_segment(self, segment_id: str, offset: int = 0) -> AsyncIterator[Download]:
+        builder = self._build_request("GET", SEGMENTS_PATH + segment_id)
+        builder = builder.streamed_read_buffer_limit(DOWNLOAD_CHUNK_BYTES)
+        if offset:
+            builder = builder.header("range", f"bytes={offset}-")
+        async with self._open_response(builder, INACTIVITY_TIMEOUT_SECONDS) as response:
+            chunks = self._read_chunks(response, DOWNLOAD_CHUNK_BYTES, INACTIVITY_TIMEOUT_SECONDS)
+            if response.status != (206 if offset else 200):
+                raise decode_error(self._url, response.status, await anext(chunks, b""))
+            if (content_length := response.get_header("content-length")) is None:
+                raise UnreachableError(f"A proxy removed the Content-Length header from a response of {self._url}.")
+            yield Download(offset + int(content_length), chunks)
+
+    def _build_request(self, method: str, path: str) -> RequestBuilder:
+        with _translate_client_errors(self._url):
+            return self._client.request(method, self._url + path).bearer_auth(self._token)
+
+    @contextlib.asynccontextmanager
+    async def _open_response(self, builder: RequestBuilder, timeout_seconds: float) -> AsyncIterator[Response]:
+        async with contextlib.AsyncExitStack() as stack:
+            with _translate_client_errors(self._url):
+                async with asyncio.timeout(timeout_seconds):
+                    response = await stack.enter_async_context(builder.build_streamed())
+            yield response
+
+    async def _read_chunks(self, response: Response, chunk_bytes: int, timeout_seconds: float) -> AsyncIterator[Chunk]:
+        unread_bytes = int(response.get_header("content-length") or -1)
+        while unread_bytes:
+            with _translate_client_errors(self._url):
+                async with asyncio.timeout(timeout_seconds):
+                    chunk = await response.body_reader.read(chunk_bytes)
+            if chunk is None:
+                return
+            unread_bytes -= len(chunk)
+            yield memoryview(chunk)

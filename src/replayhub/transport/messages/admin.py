@@ -1,0 +1,85 @@
+"""Operators' requests to a hub. Work that grows with the catalog is paged, so that callers can show progress."""
+
+from typing import Annotated
+
+import msgspec
+
+from replayhub.catalog.records import Dot
+from replayhub.catalog.settings import AnySetting
+from replayhub.names import Name
+from replayhub.transport.messages.base import Empty, NodeUrl, Reason, Request, SegmentIds
+from replayhub.transport.messages.status import SegmentEntry
+
+
+class SegmentLookup(msgspec.Struct):
+    live: list[SegmentEntry]
+    pruned_ids: list[str]
+
+
+class LookUpSegments(Request[SegmentLookup]):
+    ids: SegmentIds
+
+
+class PruneSegments(Request[Dot | None]):
+    """Prunes `ids`, listed or not. Once that is in effect, returns the last new dot; None if all were pruned before."""
+
+    ids: SegmentIds
+    reason: Reason
+
+
+class Propagation(msgspec.Struct):
+    lagging_hubs: list[str]
+    lagging_sites: list[str]
+
+
+class GetPrunePropagation(Request[Propagation]):
+    """Asks which nodes are not yet known to hold every prune that this hub holds."""
+
+
+class ListSettings(Request[list[AnySetting]]):
+    """Asks for the current value of every replicated setting, members included."""
+
+
+class AddHub(Request[Empty]):
+    name: Name
+    url: NodeUrl
+    token_hash: str
+    capacity_bytes: Annotated[int, msgspec.Meta(gt=0, le=2**63 - 1)] | None = None
+    reason: Reason = "not given"
+    allow_shrink: bool = False
+
+
+class RemoveHub(Request[Empty]):
+    """Starts to drain a hub, whose peers remove it when it is drained. With `is_dead`, removes it at once."""
+
+    name: Name
+    is_dead: bool = False
+    reason: Reason = "not given"
+    allow_shrink: bool = False
+
+
+class CheckPage(msgspec.Struct):
+    checked_count: int
+    fault_count: int
+    next_page_token: str | None
+    faulty_ids: list[str] = []
+
+
+class AuditCatalog(Request[CheckPage]):
+    """Audits one page of this hub's records. Faults are damaged rows, which are repaired where a peer has them."""
+
+    page_token: str | None = None
+
+
+class ScrubReplicas(Request[CheckPage]):
+    """Hashes one page of this hub's replicas. Faults are missing or damaged files, whose repair is scheduled."""
+
+    page_token: str | None = None
+
+
+class CountCopies(Request[CheckPage]):
+    """Counts the reachable copies of one page of live segments. Faults have fewer than `required_count`."""
+
+    page_token: str | None = None
+    required_count: int = 2
+    excluded_hub: Name | None = None

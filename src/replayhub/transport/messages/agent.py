@@ -1,0 +1,128 @@
+"""Agents' requests to their site node. Each can be retried after a lost response."""
+
+from typing import Annotated, Generic, Literal
+
+import msgspec
+
+from replayhub.names import Name, SegmentId
+from replayhub.transport.messages.base import Count, Empty, Names, R, Reason, Request, SegmentIds, WaitSeconds
+from replayhub.transport.messages.status import SegmentEntry
+
+MAX_PULL_BATCH_SIZE = 512
+MAX_START_COUNT = 10_000
+
+Start = Literal["all", "now"] | Annotated[int, msgspec.Meta(ge=0, le=MAX_START_COUNT)]
+PublicationStatus = Literal["queued", "saved", "pruned", "unknown"]
+
+
+class SessionRequest(Request[R], Generic[R]):
+    """A request of the one process that may use an agent name. `session` is a random string that it chose.
+
+    Raises AgentFencedError if another session has opened the name. Raises NotFoundError if the site lost the session
+    with its disk; the process then sends `OpenAgent` for a new session, with its latest committed checkpoint.
+    """
+
+    agent: Name
+    session: Name
+
+
+class Checkpoint(msgspec.Struct):
+    """A cursor that stays valid when the site is rebuilt. `msgspec.to_builtins` makes it JSON-safe."""
+
+    version: int
+    network: str
+    site: str
+    agent: str
+    cursor: str
+
+
+class OpenAgent(SessionRequest[Checkpoint]):
+    """Fences any other session, and returns the committed cursor. What is handed but not committed comes again."""
+
+    start: Start = "all"
+    checkpoint: Checkpoint | None = None  # Becomes the committed cursor.
+    previous_session: Name | None = None  # If set, raise AgentFencedError instead of fencing any session but this one.
+
+
+class Delivery(msgspec.Struct, gc=False):
+    segment: SegmentEntry
+    redelivered: bool
+    path: str  # On the site's host. The file may be evicted at any time; `GET /v1/segments/{id}` always applies.
+    modified_ns: int | None  # The modification time that the file had when the site verified it.
+
+
+class PullBatch(msgspec.Struct):
+    deliveries: list[Delivery]
+    is_finished: bool  # The pull has nothing more to deliver.
+    next_batch_number: int
+
+
+class Pull(SessionRequest[PullBatch]):
+    """Hands over the next batch. An empty, unfinished batch means that nothing became readable in `wait_seconds`.
+
+    `batch_number` is the request ID. It starts at 1 in each session, and each response gives the next one;
+    repeating it repeats that batch. Requests with one `pull_number` form one pull, which ends with the segments that
+    were listed at its start, or when a pull with a higher number begins.
+    """
+
+    batch_number: Count
+    pull_number: Count
+    limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_PULL_BATCH_SIZE)] = MAX_PULL_BATCH_SIZE
+    tasks: Names | None = None
+    wait_seconds: WaitSeconds = 0.0
+
+
+class CountPending(SessionRequest[int]):
+    """Asks how many segments the latest pull has not delivered. Above 10,000 the count is an upper bound."""
+
+
+class CreateCheckpoint(SessionRequest[Checkpoint]):
+    """Returns the committed cursor plus the batches before `batch_number`, except `unyielded_ids` (R15)."""
+
+    batch_number: Count
+    unyielded_ids: SegmentIds = []
+
+
+class Commit(SessionRequest[Checkpoint]):
+    """Like `CreateCheckpoint`, and makes the result the committed cursor."""
+
+    batch_number: Count
+    unyielded_ids: SegmentIds = []
+
+
+class RejectSegment(SessionRequest[Empty]):
+    id: SegmentId
+    reason: Reason
+
+
+class GetReceipts(Request[list[PublicationStatus]]):
+    """Waits until none of `ids` is queued. "unknown" means never published here, or lost with the site's disk."""
+
+    ids: SegmentIds
+    wait_seconds: WaitSeconds = 0.0
+
+
+class Flush(Request[int]):
+    """Waits until the outbox holds nothing that `agent` published, and returns how many segments it still holds."""
+
+    agent: Name
+    wait_seconds: WaitSeconds = 0.0
+
+
+class PruneEntry(msgspec.Struct):
+    ids: list[str]
+    actor: str
+    reason: str
+    time: float
+
+
+class PrunePage(msgspec.Struct):
+    prunes: list[PruneEntry]
+    position: str
+    is_complete: bool
+
+
+class ListPruned(Request[PrunePage]):
+    """Lists the prunes after `since`, which is the `position` of an earlier page from any node of the network."""
+
+    since: str | None = None

@@ -1,0 +1,81 @@
+"""What all requests share, and the messages that accompany segment transfers."""
+
+import functools
+import re
+import typing
+import urllib.parse
+from typing import Annotated, Any, Generic, Literal, TypeVar
+
+import msgspec
+
+from replayhub import errors
+from replayhub.names import Name, SegmentId
+
+R = TypeVar("R")
+
+API_PREFIX = "/v1/"
+SEGMENTS_PATH = "/v1/segments/"
+REPLICAS_PATH = "/v1/replicas/"
+MSGPACK_TYPE = "application/msgpack"
+JSON_TYPE = "application/json"
+
+MAX_BATCH_ID_COUNT = 4096
+MAX_WAIT_SECONDS = 30.0
+MAX_TEXT_LENGTH = 500
+
+SegmentIds = Annotated[list[SegmentId], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
+Names = Annotated[list[Name], msgspec.Meta(max_length=256)]
+WaitSeconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
+Reason = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
+NodeUrl = Annotated[str, msgspec.Meta(pattern=r"\Ahttps://[A-Za-z0-9._:\[\]-]+\Z", max_length=300)]
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+
+
+class Request(msgspec.Struct, Generic[R]):
+    """A request whose response has type R."""
+
+
+@functools.cache
+def get_request_path(request_type: type[Request[Any]]) -> str:
+    return API_PREFIX + re.sub("(?<!^)(?=[A-Z])", "-", request_type.__name__).lower()
+
+
+@functools.cache
+def get_response_type(request_type: type[Request[Any]]) -> Any:
+    return typing.get_args(vars(request_type)["__orig_bases__"][0])[0]
+
+
+class Empty(msgspec.Struct):
+    """The response of a request that only succeeds or fails."""
+
+
+class ErrorResponse(msgspec.Struct):
+    error: str  # The name of a class in `replayhub.errors`.
+    message: str
+    retry_after_seconds: float = 0.0
+
+    def create_exception(self) -> errors.ReplayHubError:
+        error_type = getattr(errors, self.error, None)
+        if not isinstance(error_type, type) or not issubclass(error_type, errors.ReplayHubError):
+            return errors.ReplayHubError(self.message)
+        if issubclass(error_type, errors.UnavailableError):
+            return error_type(self.message, self.retry_after_seconds)
+        return error_type(self.message)
+
+
+class Upload(msgspec.Struct, frozen=True):
+    """Describes the body of `PUT /v1/segments/{id}` or, with `is_replica`, of `PUT /v1/replicas/{id}`."""
+
+    id: SegmentId
+    size: Count
+    agent: Name = "unknown"
+    site: Name = "unknown"  # Believed only from a hub. A site is identified by its token.
+    is_replica: bool = False
+
+    def get_path(self) -> str:
+        query = urllib.parse.urlencode({"agent": self.agent, "site": self.site})
+        return f"{REPLICAS_PATH if self.is_replica else SEGMENTS_PATH}{self.id}?{query}"
+
+
+class UploadResult(msgspec.Struct):
+    status: Literal["queued", "stored", "saved"]  # In a site's outbox; on one hub; on two hubs and in the catalog.

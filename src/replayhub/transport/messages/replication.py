@@ -1,0 +1,67 @@
+"""Messages about copies: of segments between hubs, and of cursors from sites to hubs."""
+
+from typing import Annotated
+
+import msgspec
+
+from replayhub.names import SegmentId
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, SegmentIds, Upload
+from replayhub.transport.messages.status import SiteStatus
+from replayhub.transport.messages.sync import DiskVersion, HubState
+
+
+class Holdings(msgspec.Struct):
+    hub: HubState
+    held_ids: list[str]
+    nonce: int | None = None
+
+
+class SurveyReplicas(Request[Holdings]):
+    """Asks which of `ids` the hub holds as unmarked replicas. The answer guides repair, and never allows a deletion."""
+
+    ids: SegmentIds
+    should_recheck: bool = False  # A copy may have gone, so the hub schedules its own check of these replicas.
+
+
+class VouchForReplicas(Request[Holdings]):
+    """Asks which of `ids` the hub holds as unmarked replicas whose hash is correct now (R6)."""
+
+    ids: SegmentIds
+    nonce: Count
+
+
+class AcquireReplicas(Request[Empty]):
+    """Asks the hub to obtain replicas, from its cache or from a holder."""
+
+    segments: Annotated[list[Upload], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
+
+
+class ReportCorruption(Request[Empty]):
+    """States that bytes which the hub sent failed verification (R7)."""
+
+    id: SegmentId
+
+
+class RegisterSite(Request[Empty]):
+    disk_generation: Count
+
+
+class SiteReport(msgspec.Struct):
+    status: SiteStatus
+    committed_cursors: dict[str, bytes]  # Portable dot sets by agent name.
+    recovery_count: Count
+    disk: DiskVersion
+
+    @property
+    def version(self) -> tuple[int, int]:
+        return self.recovery_count, self.disk.commit_count
+
+
+class StoreSiteReport(Request[DiskVersion | None]):
+    """Mirrors a site's cursors and status. The response is the disk version of the report that the hub held before."""
+
+    report: SiteReport
+
+
+class GetSiteReport(Request[SiteReport | None]):
+    """Asks for the latest report of the requesting site."""

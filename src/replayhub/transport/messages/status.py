@@ -1,0 +1,113 @@
+"""Status and listing messages, which hubs and sites both answer."""
+
+from typing import Literal
+
+import msgspec
+
+from replayhub.catalog.records import Add
+from replayhub.names import Name
+from replayhub.transport.messages.base import Names, Request
+
+NodeState = Literal["starting", "recovering", "ready", "leaving", "drained"]
+
+
+class LinkStatus(msgspec.Struct):
+    """One node's view of a hub."""
+
+    name: str
+    url: str
+    is_up: bool
+    error: str | None
+
+
+class AgentStatus(msgspec.Struct):
+    name: str
+    backlog_count: int  # Adds that no pull of this agent has passed yet; an upper bound on its unlearned segments.
+    uncommitted_count: int
+    last_pull_time: float | None
+    rejections: dict[str, str]  # Reasons by segment ID.
+
+
+class NodeStatus(msgspec.Struct, kw_only=True, tag_field="role"):
+    name: str
+    state: NodeState
+    waiting_for: list[str]  # The hubs that a starting or recovering node has yet to sync with.
+    segment_count: int
+    segment_bytes: int
+    damaged_row_count: int
+    cache_bytes: int
+    free_bytes: int
+    links: list[LinkStatus]
+
+
+class SiteStatus(NodeStatus, kw_only=True, tag="site"):
+    outbox_count: int
+    outbox_bytes: int
+    oldest_queued_time: float | None
+    prefetch_backlog_count: int
+    downloaded_bytes: int  # Received from hubs by this process, abandoned transfers included.
+    agents: list[AgentStatus]
+
+
+class ReportedSite(msgspec.Struct):
+    status: SiteStatus
+    time: float  # When the hub received it.
+
+
+class HubStatus(NodeStatus, kw_only=True, tag="hub"):
+    replica_count: int
+    replica_bytes: int
+    storage_cap: int | None
+    under_replicated_count: int  # Replicas without a confirmed second copy on a reachable hub.
+    repair_backlog_count: int
+    pending_record_count: int
+    sync_lag: dict[str, int]  # For each peer, the records that it was last seen to lack.
+    sites: list[ReportedSite]  # For operators only.
+
+
+class GetStatus(Request[HubStatus | SiteStatus]):
+    hub: Name | None = None  # A site forwards the request to this hub.
+
+
+class SegmentEntry(msgspec.Struct, frozen=True, gc=False):
+    id: str
+    task: str
+    size: int
+    row_count: int
+    site: str
+    agent: str
+    time: float
+
+    @classmethod
+    def from_add(cls, add: Add) -> "SegmentEntry":
+        return cls(add.id, add.task, add.size, add.row_count, add.site, add.agent, add.time)
+
+
+class SegmentFilter(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Selects the segments that meet every condition that is set. Times are Unix seconds; `until` is exclusive."""
+
+    tasks: Names | None = None
+    sites: Names | None = None
+    agents: Names | None = None
+    since: float | None = None
+    until: float | None = None
+
+    def matches(self, add: Add) -> bool:
+        return (
+            (self.tasks is None or add.task in self.tasks)
+            and (self.sites is None or add.site in self.sites)
+            and (self.agents is None or add.agent in self.agents)
+            and (self.since is None or add.time >= self.since)
+            and (self.until is None or add.time < self.until)
+        )
+
+
+class SegmentPage(msgspec.Struct):
+    segments: list[SegmentEntry]  # May be empty on any page.
+    next_page_token: str | None
+
+
+class ListSegments(Request[SegmentPage]):
+    filter: SegmentFilter = SegmentFilter()
+    page_token: str | None = None  # Valid only at the node that issued it.
+    hub: Name | None = None  # A site forwards the request to this hub.

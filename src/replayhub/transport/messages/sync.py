@@ -1,0 +1,71 @@
+"""Anti-entropy and audit messages, which hubs and sites send to hubs."""
+
+from typing import Annotated
+
+import msgspec
+
+from replayhub.catalog.records import Dot, Run, SequenceNumber, StreamId
+from replayhub.catalog.vectors import Heads, VectorSummary
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, WaitSeconds
+
+MAX_SYNC_ID_COUNT = 16_384
+
+
+class DiskVersion(msgspec.Struct, frozen=True, array_like=True):
+    """How far a node's disk had advanced. Other nodes echo it, so that a rolled-back node finds out."""
+
+    generation: Count  # Random; replaced whenever the node starts to recover.
+    incarnation: Count  # Random; replaced at every start.
+    commit_count: Count
+
+
+class HubState(msgspec.Struct, frozen=True):
+    name: str
+    disk: DiskVersion
+    is_ready: bool
+    is_accepting: bool  # It has room for replicas, and is not leaving.
+    has_peer: bool
+    is_drained: bool = False  # R13: it holds no replica, and two remaining members hold all its records.
+
+
+class SyncResponse(msgspec.Struct, omit_defaults=True):
+    hub: HubState
+    runs: list[Run] = []
+    is_complete: bool = False  # With `runs`, the requester holds everything that this hub may show it.
+    needs_full_vector: bool = False
+    pending_heads: Heads = {}
+    summary: VectorSummary | None = None  # Sent to hubs only.
+    session: int = 0
+
+
+class Sync(Request[SyncResponse], omit_defaults=True):
+    """Asks for the records that `summary` lacks. If there are none, the hub waits up to `wait_seconds` for some."""
+
+    summary: VectorSummary
+    id_limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_SYNC_ID_COUNT)]
+    wait_seconds: WaitSeconds = 0.0
+    witnessed_disk: DiskVersion | None = None
+    # The remaining fields are accepted from hubs only.
+    sender: HubState | None = None
+    runs: list[Run] = []
+    session: int = 0  # From the last response. Without it, `runs` is ignored.
+
+
+class Ping(Request[Empty]):
+    """Succeeds if the node is reachable and accepts the token."""
+
+
+class RecordsResponse(msgspec.Struct):
+    bodies: list[tuple[Dot, bytes | None]]  # The requested records that are intact and in effect. None is a gap.
+    prune_heads: Heads  # The prunes that explain the gaps.
+
+
+class GetRecords(Request[RecordsResponse]):
+    dots: Annotated[list[Dot], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
+
+
+class GetRangeHashes(Request[list[bytes]]):
+    """Asks for the hash of each inclusive sequence range of a stream, computed from the stored rows."""
+
+    stream: StreamId
+    ranges: Annotated[list[tuple[SequenceNumber, SequenceNumber]], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]

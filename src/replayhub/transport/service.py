@@ -1,0 +1,66 @@
+"""The two sides of the API, free of I/O. HTTPS connects them in production, and a simulated network in tests."""
+
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
+from typing import Any, NamedTuple, Protocol
+
+from replayhub.catalog.settings import Role
+from replayhub.errors import PermissionDeniedError
+from replayhub.store.volume import Chunk
+from replayhub.transport.messages.base import R, Request, Upload, UploadResult
+
+DEFAULT_CALL_TIMEOUT_SECONDS = 10.0
+
+
+class Principal(NamedTuple):
+    role: Role
+    name: str
+
+    def require_role(self, *roles: Role) -> None:
+        if self.role not in roles:
+            raise PermissionDeniedError(f"This request needs the role {' or '.join(roles)}; the token has {self.role}.")
+
+
+@dataclass(frozen=True)
+class Route:
+    roles: tuple[Role, ...]
+    handle: Callable[[Principal, Any], Awaitable[Any]]
+    needs_readiness: bool = True
+
+
+class SegmentSource(NamedTuple):
+    size: int
+    read_chunks: Callable[[int, int], AsyncIterator[Chunk]]  # From a start offset to an exclusive stop offset.
+
+
+class Service(Protocol):
+    """A node, as its server sees it."""
+
+    routes: Mapping[type[Request[Any]], Route]
+
+    def check_ready(self) -> None: ...
+
+    def authenticate(self, token: str) -> Principal: ...
+
+    async def handle_request(self, principal: Principal, request: Request[R]) -> R: ...
+
+    async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult: ...
+
+    def open_segment(self, principal: Principal, segment_id: str) -> AbstractAsyncContextManager[SegmentSource]: ...
+
+
+class Download(NamedTuple):
+    size: int  # Of the whole segment.
+    chunks: AsyncIterator[Chunk]
+
+
+class Channel(Protocol):
+    """A node, as its clients see it. Methods raise the node's ReplayHubError, or UnreachableError."""
+
+    async def call(self, request: Request[R], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS) -> R:
+        """Send `request`. The timeout applies until the response starts; after that, only to inactivity."""
+
+    async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult: ...
+
+    def get_segment(self, segment_id: str, offset: int = 0) -> AbstractAsyncContextManager[Download]: ...
