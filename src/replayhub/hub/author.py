@@ -1,0 +1,64 @@
+"""Creates this hub's catalog records."""
+
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.records import MAX_IDS_PER_PRUNE, ORIGIN_BITS, Add, Dot, Kind, Prune, create_stream_id, pack_ids
+from replayhub.catalog.settings import Setting
+from replayhub.errors import UnavailableError
+from replayhub.node.environment import Environment
+from replayhub.segment.header import SegmentHeader
+from replayhub.transport.messages.base import Upload
+
+CONFIRMATION_TIMEOUT_SECONDS = 8.0
+
+
+class RecordAuthor:
+    def __init__(self, environment: Environment, catalog: Catalog, check_writable: Callable[[], None]) -> None:
+        self._catalog = catalog
+        self._get_wall_time = environment.get_wall_time
+        self._check_writable = check_writable
+        # R1: the origin exists only in this process, so a restored disk cannot reuse a dot. It enters version vectors
+        # with its first record, so a restart without a write costs nothing.
+        self._origin = environment.random.getrandbits(ORIGIN_BITS)
+
+    async def publish_add(self, upload: Upload, header: SegmentHeader) -> None:
+        """List a segment, unless it is listed. R4: the caller knows of two verified, durable copies."""
+        if self._catalog.get_add(upload.id) is None:
+            digest, time = bytes.fromhex(upload.id), self._get_wall_time()
+            add = Add(digest, header.task, header.size, header.row_count, upload.site, upload.agent, time)
+            await self._publish_records(Kind.ADD, [add])
+            self._catalog.check_not_pruned(upload.id)
+
+    async def publish_prunes(self, segment_ids: Sequence[str], actor: str, reason: str) -> Dot | None:
+        """Prune the IDs that are not pruned yet, one record at a time so that uploads can commit in between."""
+        dot = None
+        for start in range(0, len(segment_ids), MAX_IDS_PER_PRUNE):
+            batch = set(segment_ids[start : start + MAX_IDS_PER_PRUNE])
+            if new_ids := sorted(batch - self._catalog.look_up(batch).prunes.keys()):
+                prune = Prune(pack_ids(new_ids), actor, reason, self._get_wall_time())
+                dot = await self._publish_records(Kind.PRUNE, [prune])
+        return dot
+
+    async def publish_settings(self, settings: Sequence[Setting], actor: str, reason: str) -> None:
+        records = []
+        for setting in settings:
+            current = self._catalog.settings.get(type(setting), setting.name)
+            version, time = current.version + 1 if current else 1, self._get_wall_time()
+            records.append(msgspec.structs.replace(setting, version=version, actor=actor, reason=reason, time=time))
+        await self._publish_records(Kind.SETTING, records)
+
+    async def _publish_records(self, kind: Kind, records: Sequence[msgspec.Struct]) -> Dot:
+        self._check_writable()
+        dot = await self._catalog.append(create_stream_id(self._origin, kind), records)
+        # R2: a dot is in effect only after a second hub has committed the record and this hub has committed that fact.
+        if await self._catalog.changed.wait_until(
+            lambda: self._catalog.is_in_effect(dot), CONFIRMATION_TIMEOUT_SECONDS
+        ):
+            return dot
+        raise UnavailableError(
+            f"No second hub stored the record within {CONFIRMATION_TIMEOUT_SECONDS:g} s. "
+            "It is not in effect yet, and takes effect when one does."
+        )

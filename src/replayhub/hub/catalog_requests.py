@@ -1,0 +1,62 @@
+"""Requests that list, prune or audit the catalog."""
+
+from replayhub.catalog.records import Dot, Kind
+from replayhub.catalog.settings import Credential
+from replayhub.catalog.vectors import covers
+from replayhub.hub.author import RecordAuthor
+from replayhub.hub.sync import HubSync
+from replayhub.node import audit
+from replayhub.node.base import Node, parse_page_token
+from replayhub.transport.messages.admin import (
+    AuditCatalog,
+    CheckPage,
+    GetPrunePropagation,
+    LookUpSegments,
+    Propagation,
+    PruneSegments,
+    SegmentLookup,
+)
+from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentPage
+from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, RecordsResponse
+from replayhub.transport.service import Principal
+
+
+class CatalogRequests:
+    def __init__(self, node: Node, author: RecordAuthor, sync: HubSync) -> None:
+        self._node = node
+        self._catalog = node.catalog
+        self._author = author
+        self._sync = sync
+
+    async def handle_list(self, _principal: Principal, request: ListSegments) -> SegmentPage:
+        return self._node.list_segments(request)
+
+    async def handle_look_up(self, _principal: Principal, request: LookUpSegments) -> SegmentLookup:
+        lookup = self._catalog.look_up(request.ids)
+        entries = [SegmentEntry.from_add(next(iter(adds.values()))) for adds in lookup.adds.values()]
+        return SegmentLookup(entries, list(lookup.prunes))
+
+    async def handle_prune(self, principal: Principal, request: PruneSegments) -> Dot | None:
+        return await self._author.publish_prunes(request.ids, principal.name, request.reason)
+
+    async def handle_get_propagation(self, _principal: Principal, _request: GetPrunePropagation) -> Propagation:
+        prune_heads, site_heads = self._catalog.get_heads(Kind.PRUNE), self._sync.site_heads
+        site_names = [item.name for item in self._catalog.settings.get_all(Credential).values() if item.role == "site"]
+        return Propagation(
+            lagging_hubs=[link.name for link in self._node.links if not covers(link.heads or {}, prune_heads)],
+            lagging_sites=[name for name in site_names if not covers(site_heads.get(name, {}), prune_heads)],
+        )
+
+    async def handle_audit(self, _principal: Principal, request: AuditCatalog) -> CheckPage:
+        auditor = self._node.auditor
+        start = auditor.find_next_page(Dot(*parse_page_token(request.page_token)) if request.page_token else None)
+        if start is None:
+            return CheckPage(0, 0, None)
+        record_count, fault_count = await auditor.audit_page(start)
+        return CheckPage(record_count, fault_count, f"{start.stream}:{start.sequence + record_count}")
+
+    async def handle_get_range_hashes(self, _principal: Principal, request: GetRangeHashes) -> list[bytes]:
+        return audit.compute_range_hashes(self._catalog, request)
+
+    async def handle_get_records(self, _principal: Principal, request: GetRecords) -> RecordsResponse:
+        return audit.read_records(self._catalog, request)

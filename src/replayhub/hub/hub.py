@@ -1,0 +1,202 @@
+"""Assembles a hub from its parts, and states who may call what."""
+
+import contextlib
+import functools
+from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from replayhub.catalog.settings import Role, Setting
+from replayhub.catalog.vectors import count_missing
+from replayhub.concurrency import repeat_forever
+from replayhub.errors import UnavailableError
+from replayhub.hub import membership, retention
+from replayhub.hub.authentication import Authenticator
+from replayhub.hub.author import RecordAuthor
+from replayhub.hub.catalog_requests import CatalogRequests
+from replayhub.hub.placement import Placement
+from replayhub.hub.readiness import Readiness
+from replayhub.hub.repair import Repairer
+from replayhub.hub.replica_index import ReplicaState
+from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.scrub import Scrubber
+from replayhub.hub.site_reports import SiteReports
+from replayhub.hub.survey import Surveyor
+from replayhub.hub.sync import HubSync
+from replayhub.hub.topology import Topology
+from replayhub.hub.upload import UploadReceiver
+from replayhub.node.base import Node
+from replayhub.node.environment import Environment
+from replayhub.node.links import HubLink
+from replayhub.store.volume import Chunk
+from replayhub.transport.admission import AdmissionPool
+from replayhub.transport.messages import admin, replication, status, sync
+from replayhub.transport.messages.base import Request, Upload, UploadResult
+from replayhub.transport.service import Principal, Route, SegmentSource
+
+HUBS: tuple[Role, ...] = ("hub",)
+SITES: tuple[Role, ...] = ("site",)
+OPERATORS: tuple[Role, ...] = ("operator",)
+
+
+@dataclass(frozen=True)
+class HubOptions:
+    name: str
+    initial_settings: Sequence[Setting]  # The members and credentials when this hub was provisioned.
+    storage_cap: int | None = None
+    allow_shrink: bool = False
+    repair_delay_seconds: float = 600.0
+    cache_bytes: int = 16 * 10**9
+    scrub_bytes_per_second: float = 50e6
+    scrub_interval_seconds: float = 24 * 3600.0
+
+
+class Hub(Node):
+    def __init__(self, environment: Environment, options: HubOptions) -> None:
+        super().__init__(environment, options.name, options.initial_settings)
+        self.options = options
+        self.authenticator = Authenticator(self.catalog.settings)
+        self.author = RecordAuthor(environment, self.catalog, self._check_writable)
+        self.sync = HubSync(self, self.get_hub_state)
+        self.replicas = ReplicaStore(self, options.storage_cap)
+        self.uploads = UploadReceiver(self, self.replicas, self.author)
+        self.surveyor = Surveyor(self, self.replicas, self.get_hub_state)
+        topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
+        self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.author)
+        self.scrubber = Scrubber(
+            environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
+        )
+        self.readiness = Readiness(self, self.scrubber.adopt_all_files)
+        self.reports = SiteReports(self, self.author)
+        self.retention = retention.Retention(
+            self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
+        )
+        self.membership = membership.Membership(self, self.author, self.replicas, self.sync)
+        create_pool = functools.partial(AdmissionPool, generator=environment.random)
+        self.upload_pool = create_pool("uploads", slot_count=48, client_slot_count=16)
+        self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)
+        self.peer_download_pool = create_pool("transfers to hubs", slot_count=32, client_slot_count=16)
+        self.download_pool = create_pool("downloads", slot_count=96, client_slot_count=8)
+        self.routes = self._create_routes()
+
+    def _create_routes(self) -> dict[type[Request[Any]], Route]:
+        catalog = CatalogRequests(self, self.author, self.sync)
+        return {
+            sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
+            sync.Sync: Route(HUBS + SITES, self.sync.handle_sync, needs_readiness=False),
+            sync.GetRecords: Route(HUBS + SITES, catalog.handle_get_records),
+            sync.GetRangeHashes: Route(HUBS + SITES, catalog.handle_get_range_hashes),
+            replication.SurveyReplicas: Route(HUBS, self.surveyor.handle_survey),
+            replication.VouchForReplicas: Route(HUBS, self.surveyor.handle_vouch),
+            replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
+            replication.ReportCorruption: Route(HUBS + SITES, self.surveyor.handle_corruption_report),
+            replication.RegisterSite: Route(SITES, self.reports.handle_register),
+            replication.StoreSiteReport: Route(SITES, self.reports.handle_store),
+            replication.GetSiteReport: Route(SITES, self.reports.handle_get),
+            status.GetStatus: Route(SITES + OPERATORS, self._handle_get_status, needs_readiness=False),
+            status.ListSegments: Route(SITES + OPERATORS, catalog.handle_list),
+            admin.LookUpSegments: Route(OPERATORS, catalog.handle_look_up),
+            admin.PruneSegments: Route(OPERATORS, catalog.handle_prune),
+            admin.GetPrunePropagation: Route(OPERATORS, catalog.handle_get_propagation),
+            admin.AuditCatalog: Route(OPERATORS, catalog.handle_audit),
+            admin.ScrubReplicas: Route(OPERATORS, self.scrubber.handle_scrub),
+            admin.CountCopies: Route(OPERATORS, self.surveyor.handle_count_copies),
+            admin.ListSettings: Route(OPERATORS, self.membership.handle_list_settings, needs_readiness=False),
+            admin.AddHub: Route(OPERATORS, self.membership.handle_add_hub, needs_readiness=False),
+            admin.RemoveHub: Route(OPERATORS, self.membership.handle_remove_hub, needs_readiness=False),
+        }
+
+    def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
+        return [
+            self.links.run_for_each(self.sync.maintain_link),
+            self.readiness.complete_startup(),
+            repeat_forever(self.readiness.complete_recovery),
+            repeat_forever(self.replicas.delete_pruned),
+            repeat_forever(self.scrubber.advance_pass),
+            repeat_forever(self.repairer.check_held_replicas),
+            repeat_forever(self.repairer.acquire_missing_replicas),
+            repeat_forever(self.membership.advance_departures, membership.DRAIN_CHECK_INTERVAL_SECONDS),
+            repeat_forever(self.retention.enforce_cap, retention.CHECK_INTERVAL_SECONDS),
+        ]
+
+    def authenticate(self, token: str) -> Principal:
+        return self.authenticator.authenticate(token)
+
+    def describe_obstacle(self) -> str | None:
+        return self.readiness.describe_obstacle()
+
+    def _check_writable(self) -> None:
+        if self.follower.is_sealed:
+            raise UnavailableError(f"Hub {self.name} is leaving the network. Use another hub.")
+        if not self.sync.has_peer():
+            raise UnavailableError(
+                f"Hub {self.name} reaches no other hub, and a change needs two. Nothing was changed."
+            )
+
+    def get_hub_state(self) -> sync.HubState:
+        return sync.HubState(
+            name=self.name,
+            disk=self.disk.get_version(),
+            is_ready=self.is_ready,
+            is_accepting=self.replicas.is_accepting,
+            has_peer=self.sync.has_peer(),
+            is_drained=self.membership.is_drained(),
+        )
+
+    def get_cache_capacity(self) -> int:
+        bytes_under_cap = self.replicas.get_bytes_under_cap()
+        return self.options.cache_bytes if bytes_under_cap is None else min(self.options.cache_bytes, bytes_under_cap)
+
+    def list_sources(self, segment_id: str, /) -> list[HubLink]:
+        ranking = Placement.from_settings(self.catalog.settings).rank_hubs(segment_id)
+        ranks = {name: index for index, name in enumerate(ranking)}
+        return sorted(self.links.list_reachable(), key=lambda link: ranks.get(link.name, len(ranks)))
+
+    async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
+        if upload.is_replica:
+            principal.require_role("hub")
+            async with self.second_copy_pool.admit(principal.name):
+                return await self.uploads.store_second_copy(upload, chunks)
+        principal.require_role("site")
+        self.check_ready()
+        async with self.upload_pool.admit(principal.name):
+            return await self.uploads.save_segment(msgspec.structs.replace(upload, site=principal.name), chunks)
+
+    @contextlib.asynccontextmanager
+    async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
+        is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
+        if not is_peer:
+            self.check_ready()
+        pool = self.peer_download_pool if is_peer else self.download_pool
+        async with pool.admit(principal.name), self.open_segment_file(segment_id, may_fetch=not is_peer) as source:
+            yield source
+
+    async def _handle_get_status(self, principal: Principal, _request: status.GetStatus) -> status.HubStatus:
+        groups = self.replicas.index.list_groups()
+        held = [group for group in groups if group.state == ReplicaState.HELD]
+        peer_disks = {(link.name, link.state.disk.generation) for link in self.links.list_reachable() if link.state}
+        heads = self.catalog.vector.heads
+        return status.HubStatus(
+            **self.get_common_status(),
+            state=self._get_state_name(),
+            waiting_for=[] if self.is_ready else self.readiness.list_awaited_hubs(),
+            replica_count=sum(group.replica_count for group in held),
+            replica_bytes=self.replicas.index.get_stored_bytes(),
+            storage_cap=self.options.storage_cap,
+            under_replicated_count=sum(
+                group.replica_count for group in held if (group.partner, group.partner_generation) not in peer_disks
+            ),
+            repair_backlog_count=sum(group.replica_count for group in groups if group.is_due),
+            pending_record_count=count_missing(heads, self.catalog.pending_heads),
+            sync_lag={link.name: count_missing(link.heads, heads) for link in self.links if link.heads is not None},
+            sites=self.reports.list_sites() if principal.role == "operator" else [],
+        )
+
+    def _get_state_name(self) -> status.NodeState:
+        if self.disk.is_recovering:
+            return "recovering"
+        if not self.replicas.is_active:
+            return "drained" if self.membership.is_drained() else "leaving"
+        return "ready" if self.is_ready else "starting"

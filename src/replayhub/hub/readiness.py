@@ -1,0 +1,64 @@
+"""When a starting hub (R11) and a recovering hub (R12) may answer clients."""
+
+from collections.abc import Awaitable, Callable
+
+from replayhub.node.base import Node
+
+STARTUP_TIMEOUT_SECONDS = 2.0
+
+
+class Readiness:
+    def __init__(self, node: Node, reconcile_files: Callable[[], Awaitable[None]]) -> None:
+        self.has_started = False
+        self._node = node
+        self._links = node.links
+        self._reconcile_files = reconcile_files
+        self._exchange_counts: dict[str, int] = {}
+
+    def describe_obstacle(self) -> str | None:
+        if self._node.disk.is_recovering:
+            return (
+                f"is recovering, and has yet to catch up with: {', '.join(self.list_awaited_hubs()) or 'its files'}. "
+                "If one of these hubs is lost, remove it with 'replayhub hub remove --dead'"
+            )
+        if self._node.follower.is_sealed:
+            return "is leaving the network"
+        if not self.has_started:
+            return "is starting, and has not yet synced with another hub"
+        if self._node.catalog.has_damaged_settings:
+            return "is repairing damaged settings"
+        return None
+
+    def list_awaited_hubs(self) -> list[str]:
+        return [link.name for link in self._links if not link.get_sync_after(self._exchange_counts.get(link.name, 0))]
+
+    async def complete_startup(self) -> None:
+        links = self._links
+        await links.changed.wait_until(
+            lambda: all(link.completed_sync or link.error for link in links), STARTUP_TIMEOUT_SECONDS
+        )
+        await links.changed.wait_until(lambda: any(link.completed_sync for link in links))
+        self.has_started = True
+        links.changed.notify()
+
+    async def complete_recovery(self) -> None:
+        """Wait until this hub needs to recover, and recover."""
+        disk, changed = self._node.disk, self._links.changed
+        await changed.wait_until(lambda: disk.is_recovering)
+        generation = disk.generation
+        await self._reconcile_files()
+        while not await self._catch_up_with_members():
+            pass
+        # R12: each record that this disk ever acknowledged is also on some other member, perhaps as pending there.
+        # Every member has now sent all that it stores.
+        await disk.finish_recovery(generation)
+
+    async def _catch_up_with_members(self) -> bool:
+        """Return False if a member or its disk was replaced meanwhile: that can move a record to a hub already read."""
+        disks = self._get_member_disks()
+        self._exchange_counts = {link.name: link.exchange_count for link in self._links}
+        await self._links.changed.wait_until(lambda: not self.list_awaited_hubs() or disks != self._get_member_disks())
+        return disks == self._get_member_disks()
+
+    def _get_member_disks(self) -> dict[str, int | None]:
+        return {link.name: link.state.disk.generation if link.state else None for link in self._links}

@@ -1,0 +1,146 @@
+"""Keeps two copies of every segment that this hub holds, and moves them to their homes (P2)."""
+
+import asyncio
+import contextlib
+import logging
+from collections import defaultdict
+from collections.abc import Sequence
+
+from replayhub.concurrency import gather_all, map_concurrently
+from replayhub.errors import ReplayHubError, SegmentPrunedError
+from replayhub.hub.author import RecordAuthor
+from replayhub.hub.placement import COPY_COUNT, Placement
+from replayhub.hub.repair_plan import HubAvailability, plan_repair
+from replayhub.hub.replica_index import Replica, ReplicaState, split_by_size
+from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.survey import Survey, Surveyor
+from replayhub.hub.topology import Topology
+from replayhub.node.base import Node
+from replayhub.node.links import call_each
+from replayhub.transport.messages.replication import AcquireReplicas
+
+logger = logging.getLogger(__name__)
+
+CHECK_BATCH_SIZE = 512
+ACQUISITION_BATCH_SIZE = 64
+ACQUISITION_CONCURRENCY = 8
+TOPOLOGY_INTERVAL_SECONDS = 0.5
+UPLOAD_COMPLETION_ATTEMPT = 5  # About seven seconds, by which an upload that is still running has created its own add.
+
+
+class Repairer:
+    def __init__(
+        self, node: Node, replicas: ReplicaStore, surveyor: Surveyor, topology: Topology, author: RecordAuthor
+    ) -> None:
+        self._node = node
+        self._replicas = replicas
+        self._index = replicas.index
+        self._surveyor = surveyor
+        self._topology = topology
+        self._author = author
+
+    async def check_held_replicas(self) -> None:
+        """Take one step for a batch of due replicas. A sweep runs only between batches, so it misses none of them."""
+        await self._topology.apply_changes()
+        due: list[Replica] = []
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(TOPOLOGY_INTERVAL_SECONDS):
+                due = await self._index.wait_for_due(ReplicaState.HELD, CHECK_BATCH_SIZE)
+        replicas = []
+        for replica in await self._exclude_pruned(due):
+            if self._replicas.has_file(replica):
+                replicas.append(replica)
+            elif header := await self._replicas.verify_replica(replica.id):
+                await self._index.insert_held([replica._replace(size=header.size).get_upload()])
+        if replicas:
+            survey = await self._surveyor.survey_hubs([replica.id for replica in replicas])
+            if self._node.is_ready:  # Otherwise, a missing add is more likely one that has yet to arrive.
+                await self._complete_uploads(replicas, survey)
+            await self._execute_plans(replicas, survey)
+
+    async def acquire_missing_replicas(self) -> None:
+        due = await self._index.wait_for_due(ReplicaState.MISSING, ACQUISITION_BATCH_SIZE)
+        replicas = await self._exclude_pruned(due)
+        outcomes = await map_concurrently(self._try_acquisition, replicas, ACQUISITION_CONCURRENCY)
+        failed = [replica for replica, is_acquired in zip(replicas, outcomes, strict=True) if not is_acquired]
+        if not failed:
+            return
+        failed_ids = [replica.id for replica in failed]
+        survey = await self._surveyor.survey_hubs(failed_ids, should_recheck=True)  # Holders look for another hub.
+        listed = self._node.catalog.look_up(failed_ids).adds
+        # Two other hubs hold the segment, or no hub listed it; in that case any holder still completes the upload.
+        await self._replicas.abandon_missing(
+            [item for item in failed_ids if len(survey.holders[item]) >= COPY_COUNT or item not in listed]
+        )
+        await self._index.record_attempts(settled=[], unsettled=failed)
+
+    async def _try_acquisition(self, replica: Replica) -> bool:
+        try:
+            await self._replicas.acquire(replica)
+        except ReplayHubError as error:
+            logger.info("Cannot obtain a replica of %s yet: %s", replica.id, error)
+            return False
+        return True
+
+    async def _exclude_pruned(self, replicas: list[Replica]) -> list[Replica]:
+        prunes = self._node.catalog.look_up(replica.id for replica in replicas).prunes
+        await self._index.set_state(prunes, ReplicaState.PRUNED)
+        return [replica for replica in replicas if replica.id not in prunes]
+
+    async def _complete_uploads(self, replicas: list[Replica], survey: Survey) -> None:
+        """R5: list the verified bytes that an interrupted upload left without an add."""
+
+        async def complete_upload(replica: Replica) -> None:
+            other_holders = sorted(survey.holders[replica.id] - {self._node.name})
+            vouchers = await self._surveyor.collect_vouches(other_holders, [replica.id])
+            if vouchers[replica.id] and (header := await self._replicas.verify_replica(replica.id)):
+                with contextlib.suppress(SegmentPrunedError):  # R4: this copy and another one were verified just now.
+                    await self._author.publish_add(replica.get_upload(), header)
+
+        listed = self._node.catalog.look_up(replica.id for replica in replicas).adds
+        overdue = [
+            item for item in replicas if item.id not in listed and item.attempt_count >= UPLOAD_COMPLETION_ATTEMPT
+        ]
+        await map_concurrently(complete_upload, overdue, ACQUISITION_CONCURRENCY)
+
+    async def _execute_plans(self, replicas: list[Replica], survey: Survey) -> None:
+        own_name, placement = self._node.name, Placement.from_settings(self._node.catalog.settings)
+        silent = placement.weights.keys() - survey.states.keys()
+        absent = silent & self._topology.list_absent_hubs()
+        accepting = {name for name, state in survey.states.items() if state.is_accepting}
+        availability = HubAvailability(accepting, silent - absent, absent)
+        listed = self._node.catalog.look_up(replica.id for replica in replicas).adds
+        acquisitions: defaultdict[str, list[Replica]] = defaultdict(list)
+        evictions: defaultdict[tuple[str, ...], list[Replica]] = defaultdict(list)
+        settled: list[Replica] = []
+        unsettled: list[Replica] = []
+        for replica in replicas:
+            ranking, holders = placement.rank_hubs(replica.id), survey.holders[replica.id]
+            plan = plan_repair(own_name, ranking, holders, replica.partner, availability)
+            for name in plan.acquirers:
+                acquisitions[name].append(replica)
+            if plan.vouchers and replica.id in listed:
+                evictions[tuple(sorted(plan.vouchers))].append(replica)
+            outcome = settled if plan.is_settled and replica.id in listed else unsettled
+            outcome.append(self._update_partner(replica, ranking, survey))
+        await gather_all(
+            *(self._request_acquisitions(name, batch) for name, batch in acquisitions.items()),
+            *(self._evict_surplus(vouchers, batch) for vouchers, batch in evictions.items()),
+        )
+        await self._index.record_attempts(settled, unsettled)
+
+    def _update_partner(self, replica: Replica, ranking: list[str], survey: Survey) -> Replica:
+        for name in ranking:
+            if name != self._node.name and name in survey.holders[replica.id]:
+                return replica._replace(partner=name, partner_generation=survey.states[name].disk.generation)
+        return replica._replace(partner="") if replica.partner in survey.states else replica
+
+    async def _request_acquisitions(self, hub_name: str, replicas: list[Replica]) -> None:
+        request = AcquireReplicas([replica.get_upload() for replica in replicas])
+        await call_each((link for link in self._node.links if link.name == hub_name), request)
+
+    async def _evict_surplus(self, voucher_names: Sequence[str], replicas: list[Replica]) -> None:
+        for segment_ids in split_by_size(replicas):
+            with self._replicas.mark_for_eviction(segment_ids) as nonce:
+                vouchers = await self._surveyor.collect_vouches(voucher_names, segment_ids, nonce)
+                await self._replicas.evict([item for item in segment_ids if len(vouchers[item]) >= COPY_COUNT], nonce)

@@ -1,0 +1,181 @@
+"""The table of this hub's replicas, which is also the queue of work on them."""
+
+import enum
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
+
+from replayhub.catalog.database import Database, Transaction, encode_list
+from replayhub.concurrency import Signal, get_time
+from replayhub.transport.messages.base import Upload
+
+FIRST_CHECK_DELAY_SECONDS = 0.5
+MAX_RETRY_DELAY_SECONDS = 600.0
+BATCHING_DELAY_SECONDS = 0.1
+HASH_BATCH_BYTES = 512 * 1024 * 1024
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS replicas (
+    id BLOB PRIMARY KEY, size INTEGER NOT NULL, site TEXT NOT NULL, agent TEXT NOT NULL, state INTEGER NOT NULL,
+    due REAL, attempt_count INTEGER NOT NULL DEFAULT 0,
+    partner TEXT NOT NULL DEFAULT '', partner_generation INTEGER NOT NULL DEFAULT 0) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS due_replicas ON replicas (state, due) WHERE due IS NOT NULL;
+CREATE TABLE IF NOT EXISTS replica_totals (
+    state INTEGER, is_due INTEGER, partner TEXT, partner_generation INTEGER, count INTEGER, bytes INTEGER,
+    PRIMARY KEY (state, is_due, partner, partner_generation)) WITHOUT ROWID;
+"""
+_ADJUST_TOTALS = """
+INSERT INTO replica_totals
+VALUES ({row}.state, {row}.due IS NOT NULL, {row}.partner, {row}.partner_generation, {sign}1, {sign}{row}.size)
+ON CONFLICT DO UPDATE SET count = count + excluded.count, bytes = bytes + excluded.bytes;
+"""
+_ADD, _SUBTRACT = _ADJUST_TOTALS.format(row="new", sign="+"), _ADJUST_TOTALS.format(row="old", sign="-")
+_TRIGGERS = f"""
+CREATE TRIGGER IF NOT EXISTS replica_inserted AFTER INSERT ON replicas BEGIN {_ADD} END;
+CREATE TRIGGER IF NOT EXISTS replica_updated AFTER UPDATE ON replicas BEGIN {_SUBTRACT} {_ADD} END;
+CREATE TRIGGER IF NOT EXISTS replica_deleted AFTER DELETE ON replicas BEGIN {_SUBTRACT} END;
+"""
+_HAS_LISTED_ID = "id IN (SELECT unhex(value) FROM json_each(?))"
+
+
+class ReplicaState(enum.IntEnum):
+    HELD = 0
+    MISSING = 1  # This hub should hold it, and has no good file.
+    PRUNED = 2  # Its file awaits deletion.
+
+
+class Replica(NamedTuple):
+    id: str
+    size: int
+    site: str  # With `agent`, the metadata that completes an interrupted upload (R5).
+    agent: str
+    state: ReplicaState
+    due: float | None  # None once both homes are known to hold the segment.
+    attempt_count: int
+    partner: str  # Another hub that was seen to hold it, or "".
+    partner_generation: int
+
+    def get_upload(self) -> Upload:
+        return Upload(self.id, self.size, self.agent, self.site, is_replica=True)
+
+
+class ReplicaGroup(NamedTuple):
+    state: ReplicaState
+    is_due: bool
+    partner: str
+    partner_generation: int
+    replica_count: int
+    byte_count: int
+
+
+def split_by_size(replicas: list[Replica]) -> Iterator[list[str]]:
+    """Yield batches of IDs that a hub can hash well within the timeout of one request."""
+    batch, batch_bytes = [], 0
+    for replica in replicas:
+        batch.append(replica.id)
+        batch_bytes += replica.size
+        if batch_bytes >= HASH_BATCH_BYTES:
+            yield batch
+            batch, batch_bytes = [], 0
+    if batch:
+        yield batch
+
+
+class ReplicaIndex:
+    def __init__(self, database: Database) -> None:
+        database.create_tables(_SCHEMA + _TRIGGERS)
+        self._database = database
+        self._scheduled = Signal()
+        # Due times use a clock that resumes after the latest one, so a restart retries everything and no change of
+        # the wall clock delays anything.
+        self._clock_offset = max(self._get_due("max", state) or 0.0 for state in ReplicaState) - get_time()
+
+    def _get_now(self) -> float:
+        return get_time() + self._clock_offset
+
+    def _get_due(self, aggregate: str, state: ReplicaState) -> float | None:
+        sql = f"SELECT {aggregate}(due) FROM replicas WHERE state = ? AND due IS NOT NULL"
+        due: float | None = self._database.query(sql, state)[0][0]
+        return due
+
+    def _select(self, condition: str, *parameters: Any) -> list[Replica]:
+        rows = self._database.query(f"SELECT * FROM replicas WHERE {condition}", *parameters)
+        return [Replica(digest.hex(), *columns) for digest, *columns in rows]
+
+    def get_replicas(self, segment_ids: Iterable[str]) -> list[Replica]:
+        return self._select(_HAS_LISTED_ID, encode_list(segment_ids))
+
+    def get_state(self, segment_id: str) -> ReplicaState | None:
+        return next((replica.state for replica in self.get_replicas([segment_id])), None)
+
+    def list_page(self, after_id: str, limit: int) -> list[Replica]:
+        return self._select("id > unhex(?) ORDER BY id LIMIT ?", after_id, limit)
+
+    def list_groups(self) -> list[ReplicaGroup]:
+        return [ReplicaGroup(*row) for row in self._database.query("SELECT * FROM replica_totals WHERE count > 0")]
+
+    def get_stored_bytes(self) -> int:
+        return sum(group.byte_count for group in self.list_groups() if group.state != ReplicaState.MISSING)
+
+    async def wait_for_due(self, state: ReplicaState, limit: int) -> list[Replica]:
+        while not (due := self._select("state = ? AND due <= ? ORDER BY due LIMIT ?", state, self._get_now(), limit)):
+            next_due = self._get_due("min", state)
+            delay_seconds = None if next_due is None else next_due - self._get_now() + BATCHING_DELAY_SECONDS
+            await self._scheduled.wait(delay_seconds)
+        return due
+
+    def expedite_retries(self) -> None:
+        self._clock_offset += MAX_RETRY_DELAY_SECONDS
+        self._scheduled.notify()
+
+    async def _write_rows(self, sql: str, rows: list[tuple[Any, ...]]) -> None:
+        def write_rows(transaction: Transaction) -> None:
+            transaction.execute_many(sql, rows)
+            transaction.on_commit(self._scheduled.notify)
+
+        if rows:
+            await self._database.write(write_rows)
+
+    async def insert_held(self, uploads: Iterable[Upload]) -> None:
+        due = self._get_now() + FIRST_CHECK_DELAY_SECONDS
+        update = "UPDATE SET state = excluded.state, size = excluded.size, due = excluded.due, attempt_count = 0"
+        await self._insert(uploads, ReplicaState.HELD, due, on_conflict=update)
+
+    async def insert_missing(self, uploads: Iterable[Upload]) -> None:
+        await self._insert(uploads, ReplicaState.MISSING, self._get_now(), on_conflict="NOTHING")
+
+    async def _insert(self, uploads: Iterable[Upload], state: ReplicaState, due: float, on_conflict: str) -> None:
+        await self._write_rows(
+            "INSERT INTO replicas (id, size, site, agent, state, due) VALUES (unhex(?), ?, ?, ?, ?, ?) "
+            f"ON CONFLICT DO {on_conflict}",
+            [(upload.id, upload.size, upload.site, upload.agent, state, due) for upload in uploads],
+        )
+
+    async def set_state(self, segment_ids: Iterable[str], state: ReplicaState) -> None:
+        await self._write_rows(
+            "UPDATE replicas SET state = ?, due = ?, attempt_count = 0, partner = '' WHERE id = unhex(?)",
+            [(state, self._get_now(), segment_id) for segment_id in segment_ids],
+        )
+
+    def mark_pruned(self, transaction: Transaction, segment_ids: list[str]) -> None:
+        sql = f"UPDATE replicas SET state = ?, due = 0 WHERE {_HAS_LISTED_ID}"
+        transaction.execute(sql, ReplicaState.PRUNED, encode_list(segment_ids))
+        transaction.on_commit(self._scheduled.notify)
+
+    async def schedule_checks(self, segment_ids: Iterable[str]) -> None:
+        rows = [(self._get_now(), segment_id) for segment_id in segment_ids]
+        await self._write_rows("UPDATE replicas SET due = ?, attempt_count = 0 WHERE id = unhex(?)", rows)
+
+    async def record_attempts(self, settled: Iterable[Replica], unsettled: Iterable[Replica]) -> None:
+        """Store each replica's partner, and retry the unsettled ones later. A row that was rescheduled stays due."""
+        next_dues: list[tuple[Replica, float | None]] = [(replica, None) for replica in settled]
+        for replica in unsettled:
+            delay_seconds = FIRST_CHECK_DELAY_SECONDS * 1.5 ** min(replica.attempt_count, 32)
+            next_dues.append((replica, self._get_now() + min(delay_seconds, MAX_RETRY_DELAY_SECONDS)))
+        await self._write_rows(
+            "UPDATE replicas SET due = ?, attempt_count = attempt_count + 1, partner = ?, partner_generation = ? "
+            "WHERE id = unhex(?) AND state = ? AND due = ?",
+            [(due, row.partner, row.partner_generation, row.id, row.state, row.due) for row, due in next_dues],
+        )
+
+    async def delete_rows(self, segment_ids: Iterable[str]) -> None:
+        await self._write_rows("DELETE FROM replicas WHERE id = unhex(?)", [(item,) for item in segment_ids])

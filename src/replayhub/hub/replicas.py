@@ -1,0 +1,199 @@
+"""The only code that creates, vouches for or deletes a replica file (R5, R6, R7)."""
+
+import contextlib
+import logging
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+
+from replayhub.catalog.settings import HubMember
+from replayhub.concurrency import KeyedLock
+from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
+from replayhub.node.base import Node
+from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
+from replayhub.segment.header import SegmentHeader
+from replayhub.store.files import IncomingSegment
+from replayhub.store.volume import Chunk
+from replayhub.transport.messages.base import Upload
+
+logger = logging.getLogger(__name__)
+
+DELETION_BATCH_SIZE = 256
+
+
+class ReplicaStore:
+    def __init__(self, node: Node, storage_cap: int | None) -> None:
+        self.index = ReplicaIndex(node.database)
+        self._node = node
+        self._files = node.durable_files
+        self._volume = node.durable_files.volume
+        self._locks = KeyedLock()
+        self._storage_cap = storage_cap
+        self._reserved_bytes = 0
+        self._last_requested_bytes = 1
+        self._eviction_marks: dict[str, int] = {}  # Nonces by segment ID. In memory only, so a restart voids them.
+        node.catalog.prune_listeners.append(self.index.mark_pruned)
+
+    @property
+    def is_active(self) -> bool:
+        member = self._node.catalog.settings.get(HubMember, self._node.name)
+        return member is not None and member.state == "active"
+
+    @property
+    def is_accepting(self) -> bool:
+        return self.is_active and self._get_spare_bytes() >= min(self._last_requested_bytes, TYPICAL_SEGMENT_BYTES)
+
+    def get_bytes_under_cap(self) -> int | None:
+        """Return what replicas leave of `storage_cap`. The cache may use it until a replica needs it."""
+        if self._storage_cap is None:
+            return None
+        return self._storage_cap - self.index.get_stored_bytes() - self._reserved_bytes
+
+    def _get_spare_bytes(self) -> int:
+        disk_bytes = self._files.get_spare_bytes() + self._node.cache.used_bytes
+        cap_bytes = self.get_bytes_under_cap()
+        return disk_bytes if cap_bytes is None else min(disk_bytes, cap_bytes)
+
+    @contextlib.asynccontextmanager
+    async def _reserve_space(self, size: int) -> AsyncIterator[None]:
+        self._check_active()
+        self._last_requested_bytes = size
+        if size > self._get_spare_bytes():
+            # R10: a full hub refuses. It never prunes to admit a transfer.
+            raise StorageFullError(f"Hub {self._node.name} has no room for {size} bytes on its disk or under its cap.")
+        self._reserved_bytes += size
+        try:
+            await self._node.cache.make_room(0, extra_disk_bytes=size)
+            yield
+        finally:
+            self._reserved_bytes -= size
+
+    def _check_active(self) -> None:
+        if not self.is_active:
+            raise UnavailableError(f"Hub {self._node.name} is leaving, and accepts no replicas.")
+
+    @contextlib.asynccontextmanager
+    async def create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
+        self._node.catalog.check_not_pruned(upload.id)
+        async with self._reserve_space(upload.size), self._files.create_incoming(upload.id, upload.size) as incoming:
+            yield incoming
+
+    async def store(self, incoming: IncomingSegment, upload: Upload, chunks: AsyncIterable[Chunk]) -> None:
+        """Store a replica. Returning vouches for it.
+
+        The file was verified, and it, its name and its row are synced. It replaced any older file, so a re-upload
+        repairs damage. Its eviction mark is void, so no vouch collected earlier can delete it (R6).
+        """
+        await incoming.receive(chunks)
+        async with self._locks.hold(upload.id):
+            self._node.catalog.check_not_pruned(upload.id)  # R8
+            self._check_active()  # R13
+            await incoming.publish_durably(self.index.insert_held([upload]))
+            self._eviction_marks.pop(upload.id, None)
+        self._node.cache.discard([upload.id])
+
+    async def acquire(self, replica: Replica) -> None:
+        """Turn a missing replica into a held one, from this hub's cache or from a peer."""
+        cache = self._node.cache
+        with cache.pin(replica.id):
+            async with self._reserve_space(replica.size):
+                if not await self._files.verify_file(replica.id):
+                    await self._node.fetcher.fetch_segment(replica.id)
+                async with self._locks.hold(replica.id):
+                    if self.index.get_state(replica.id) == ReplicaState.MISSING:
+                        await cache.move_out(replica.id, self._volume)
+                        await self._promote_file(replica)
+
+    async def _promote_file(self, replica: Replica) -> None:
+        """A cached file was never synced, so it counts as a replica only after these steps."""
+        try:
+            await self._files.run_blocking(lambda: self._volume.sync_file(replica.id))
+            await self._files.run_blocking(lambda: self._volume.sync_names([replica.id]))
+            header = await self._files.verify_file(replica.id)
+        except UnavailableError:
+            header = None  # A second fsync could report success for pages that the first one lost.
+        if header is None:
+            await self._files.run_blocking(lambda: self._volume.quarantine_file(replica.id))
+            raise UnavailableError(f"The new replica of {replica.id} could not be synced and verified.")
+        await self.index.insert_held([replica._replace(size=header.size).get_upload()])
+
+    async def adopt_files(self, shard: str) -> None:
+        """Give rows to files that have none. R5: absence from the database is no reason to delete a file."""
+        segment_ids = await self._files.run_blocking(lambda: self._volume.list_ids(shard))
+        async with self._locks.hold(*(orphan_ids := self._list_unindexed(segment_ids))):
+            statuses = {orphan_id: self._volume.get_status(orphan_id) for orphan_id in self._list_unindexed(orphan_ids)}
+            await self.index.insert_held(Upload(item, status.size) for item, status in statuses.items() if status)
+
+    def _list_unindexed(self, segment_ids: list[str]) -> list[str]:
+        return sorted(set(segment_ids) - {replica.id for replica in self.index.get_replicas(segment_ids)})
+
+    def has_file(self, replica: Replica) -> bool:
+        status = self._volume.get_status(replica.id)
+        return status is not None and status.size == replica.size
+
+    def list_held(self, segment_ids: Iterable[str]) -> list[str]:
+        """Return the IDs that this hub holds and does not intend to evict. Their files are not hashed."""
+        if not self.is_active:
+            return []
+        return [
+            replica.id
+            for replica in self.index.get_replicas(segment_ids)
+            if replica.state == ReplicaState.HELD and replica.id not in self._eviction_marks and self.has_file(replica)
+        ]
+
+    async def vouch(self, segment_ids: Iterable[str]) -> list[str]:
+        verified_ids = [item for item in self.list_held(segment_ids) if await self.verify_replica(item)]
+        await self._files.run_blocking(lambda: self._volume.sync_names(verified_ids))
+        # R6: a marked replica is never vouched for, so two hubs that evict concurrently cannot count each other.
+        return self.list_held(verified_ids)
+
+    async def verify_replica(self, segment_id: str) -> SegmentHeader | None:
+        """Hash a held replica, and return its header if it is good. Otherwise quarantine it and schedule its repair."""
+        async with self._locks.hold(segment_id):
+            if self.index.get_state(segment_id) != ReplicaState.HELD:
+                return None
+            header = await self._files.verify_file(segment_id)
+            if header is None:
+                logger.error("The replica of %s is missing or damaged, and will be fetched again.", segment_id)
+                await self._files.run_blocking(lambda: self._volume.quarantine_file(segment_id))
+                await self.index.set_state([segment_id], ReplicaState.MISSING)
+            return header
+
+    @contextlib.contextmanager
+    def mark_for_eviction(self, segment_ids: list[str]) -> Iterator[int]:
+        """Stop vouching for `segment_ids`, and yield the nonce that other hubs' vouches must echo."""
+        nonce = self._node.environment.create_nonce()
+        self._eviction_marks.update(dict.fromkeys(segment_ids, nonce))
+        try:
+            yield nonce
+        finally:
+            for segment_id in segment_ids:
+                self._eviction_marks.pop(segment_id, None)
+
+    async def evict(self, segment_ids: list[str], nonce: int) -> None:
+        """Demote replicas to the cache. The caller holds two other hubs' vouches for each, which echo `nonce`."""
+        async with self._locks.hold(*segment_ids):
+            # R6: this copy has counted for nothing since the mark, and two unmarked copies were verified after it.
+            # Either of those can go only after two further vouches, none of which can be this hub's.
+            still_marked = [segment_id for segment_id in segment_ids if self._eviction_marks.get(segment_id) == nonce]
+            for segment_id in still_marked:
+                await self._node.cache.move_in(segment_id, self._volume)
+            await self.index.delete_rows(still_marked)
+        await self._node.cache.make_room(0)
+
+    async def abandon_missing(self, segment_ids: list[str]) -> None:
+        """Stop trying to obtain replicas. Only rows are deleted, and none that has a good file by now."""
+        async with self._locks.hold(*segment_ids):
+            replicas = self.index.get_replicas(segment_ids)
+            await self.index.delete_rows(replica.id for replica in replicas if replica.state == ReplicaState.MISSING)
+
+    async def delete_pruned(self) -> None:
+        """Wait for pruned replicas, and delete one batch of them."""
+        due_ids = [replica.id for replica in await self.index.wait_for_due(ReplicaState.PRUNED, DELETION_BATCH_SIZE)]
+        async with self._locks.hold(*due_ids):
+            # R5: the row only queues the work. A checksummed prune record in effect is what allows the deletion, and
+            # a prune is never undone.
+            pruned_ids = list(self._node.catalog.look_up(due_ids).prunes)
+            await self._files.run_blocking(lambda: self._volume.delete_files(pruned_ids))
+            await self._files.run_blocking(lambda: self._volume.sync_names(pruned_ids))
+            await self.index.delete_rows(pruned_ids)
+            await self.index.set_state(sorted(set(due_ids).difference(pruned_ids)), ReplicaState.HELD)

@@ -1,0 +1,120 @@
+"""A hub's side of anti-entropy: it answers sites and peers, and keeps one exchange open to each peer."""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from replayhub.catalog.delta import read_delta
+from replayhub.catalog.vectors import Heads, covers
+from replayhub.concurrency import gather_all, get_time, repeat_forever
+from replayhub.errors import InvalidRequestError, PermissionDeniedError
+from replayhub.node.base import Node
+from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
+from replayhub.node.links import HubLink
+from replayhub.transport.messages.sync import HubState, Sync, SyncResponse
+from replayhub.transport.service import Principal
+
+RELAY_DELAY_SECONDS = (0.1, 0.3)
+STARTUP_POLL_SECONDS = 0.1
+PEER_SILENCE_SECONDS = 2 * POLL_SECONDS
+
+
+class HubSync:
+    def __init__(self, node: Node, get_state: Callable[[], HubState]) -> None:
+        self.site_heads: dict[str, Heads] = {}
+        self._node = node
+        self._catalog = node.catalog
+        self._get_state = get_state
+        self._last_poll_times: dict[str, float] = {}
+
+    def get_stored_heads(self) -> Heads:
+        """Return the vector that is offered to peers, which includes pending records."""
+        return self._catalog.vector.heads | self._catalog.pending_heads
+
+    def has_peer(self) -> bool:
+        """Return whether records can reach a second hub, whichever of the two dials."""
+        return any(link.is_up or self._is_polling(link) for link in self._node.links)
+
+    def _is_polling(self, link: HubLink) -> bool:
+        return get_time() - self._last_poll_times.get(link.name, -math.inf) < PEER_SILENCE_SECONDS
+
+    async def handle_sync(self, principal: Principal, request: Sync) -> SyncResponse:
+        await self._node.disk.check_witness(request.witnessed_disk, principal.name)
+        if principal.role == "hub":
+            return await self._answer_peer(self._node.links.get_link(principal.name), request)
+        if request.sender or request.runs:
+            raise PermissionDeniedError("Only a hub may supply catalog records.")
+        return await self._answer_site(principal.name, request)
+
+    async def _answer_site(self, site_name: str, request: Sync) -> SyncResponse:
+        self._node.check_ready()
+        effective_heads = self._catalog.vector.heads  # R2: a site is never shown a pending record.
+        heads = self._catalog.vector.expand(request.summary)
+        if heads is not None:
+            self.site_heads[site_name] = heads
+            await self._catalog.changed.wait_until(lambda: not covers(heads, effective_heads), request.wait_seconds)
+            self._node.check_ready()
+        return self._create_response(effective_heads, heads, request.id_limit)
+
+    async def _answer_peer(self, link: HubLink, request: Sync) -> SyncResponse:
+        if request.sender is None or request.sender.name != link.name:
+            raise InvalidRequestError(f"A sync request with the token of {link.name} must name it as its sender.")
+        link.observe_state(request.sender)
+        self._last_poll_times[link.name] = get_time()
+        session = link.session
+        heads = self._catalog.vector.expand(request.summary)
+        link.heads = link.heads if heads is None else heads
+        if request.session != session:
+            # R12: whatever an earlier process of this peer sent is either committed now or will be ignored.
+            await self._node.database.wait_for_writes()
+        elif not self._node.follower.is_sealed:
+            await self._catalog.merge(request.runs)
+        await self._catalog.confirm(request.summary.heads)
+        if heads is not None:
+            await self._wait_for_records(heads, request.wait_seconds)
+        response = self._create_response(self.get_stored_heads(), heads, request.id_limit)
+        response.summary = self._catalog.vector.summarize(in_full=request.summary.remainder_hash is None)
+        response.session = session
+        return response
+
+    async def _wait_for_records(self, peer_heads: Heads, wait_seconds: float) -> None:
+        """Wait until the peer lacks a record. Relayed records are batched, since their origin sends them too."""
+        catalog = self._catalog
+        if not covers(peer_heads, self.get_stored_heads()):
+            return
+        if await catalog.changed.wait_until(lambda: not covers(peer_heads, self.get_stored_heads()), wait_seconds):
+            delay_seconds = min(wait_seconds, self._node.environment.random.uniform(*RELAY_DELAY_SECONDS))
+            await catalog.changed.wait_until(lambda: not covers(peer_heads, catalog.pending_heads), delay_seconds)
+
+    def _create_response(self, offered_heads: Heads, receiver_heads: Heads | None, id_limit: int) -> SyncResponse:
+        if receiver_heads is None:
+            return SyncResponse(self._get_state(), needs_full_vector=True)
+        runs, is_complete = read_delta(self._catalog, offered_heads, receiver_heads, id_limit)
+        return SyncResponse(self._get_state(), runs, is_complete, pending_heads=dict(self._catalog.pending_heads))
+
+    async def maintain_link(self, link: HubLink) -> None:
+        await gather_all(
+            self._node.follower.follow_hub(link, self._poll_peer),
+            repeat_forever(lambda: self._push_to_silent_peer(link)),
+        )
+
+    async def _poll_peer(self, link: HubLink) -> None:
+        follower = self._node.follower
+        if follower.is_sealed:
+            await follower.exchange_records(link, id_limit=0)
+            await asyncio.sleep(POLL_SECONDS)
+        else:
+            await follower.exchange_records(link, POLL_SECONDS if self._get_state().is_ready else STARTUP_POLL_SECONDS)
+
+    async def _push_to_silent_peer(self, link: HubLink) -> None:
+        """Send records to a peer that cannot dial this hub, so that one connection syncs both ways."""
+        if self._is_polling(link) or not link.is_up:
+            await asyncio.sleep(POLL_SECONDS / 2)
+            return
+        peer_heads = link.heads
+        if peer_heads is not None and not covers(peer_heads, self.get_stored_heads()):
+            runs, _ = read_delta(self._catalog, self.get_stored_heads(), peer_heads, SYNC_ID_LIMIT)
+            await self._node.follower.exchange_records(link, id_limit=0, runs=runs)
+            if link.heads != peer_heads:
+                return
+        await self._catalog.changed.wait(POLL_SECONDS)

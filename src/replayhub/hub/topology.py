@@ -1,0 +1,75 @@
+"""Notices changes that affect where replicas belong, and queues exactly the replicas that they affect."""
+
+import asyncio
+
+import msgspec
+
+from replayhub.concurrency import get_time
+from replayhub.hub.placement import Placement
+from replayhub.hub.replica_index import Replica, ReplicaIndex
+from replayhub.node.base import Node
+from replayhub.node.links import HubLink
+
+SWEEP_PAGE_SIZE = 512
+
+
+class _View(msgspec.Struct, frozen=True):
+    """The active hubs that are not absent."""
+
+    weights: dict[str, int] = {}
+    generations: dict[str, int] = {}
+
+
+class Topology:
+    def __init__(self, node: Node, index: ReplicaIndex, repair_delay_seconds: float) -> None:
+        self._node = node
+        self._index = index
+        self._repair_delay_seconds = repair_delay_seconds
+        self._first_seen_times: dict[str, float] = {}
+        self._swept_view = node.database.get_value("swept_view", _View)
+        self._availability: dict[str, bool] = {}
+
+    def list_absent_hubs(self) -> set[str]:
+        """Return the hubs that have been away for `repair_delay`. This starts repairs, and never allows a deletion."""
+        return {link.name for link in self._node.links if self._is_absent(link)}
+
+    def _is_absent(self, link: HubLink) -> bool:
+        last_time = link.last_contact_time or self._first_seen_times.setdefault(link.name, get_time())
+        return not link.is_up and get_time() - last_time >= self._repair_delay_seconds
+
+    async def apply_changes(self) -> None:
+        availability = {link.name: link.is_accepting for link in self._node.links.list_reachable()}
+        view = self._get_view()
+        if availability != self._availability or view != self._swept_view:
+            self._availability = availability
+            self._index.expedite_retries()
+        if view != self._swept_view:
+            await self._sweep_replicas(view)
+            await self._node.database.set_value("swept_view", view)
+            self._swept_view = view
+
+    def _get_view(self) -> _View:
+        node = self._node
+        generations = self._swept_view.generations if self._swept_view else {}
+        generations = generations | {link.name: link.state.disk.generation for link in node.links if link.state}
+        weights, absent = Placement.from_settings(node.catalog.settings).weights, self.list_absent_hubs()
+        present_weights = {name: weight for name, weight in weights.items() if name not in absent}
+        return _View(present_weights, generations | {node.name: node.disk.generation})
+
+    async def _sweep_replicas(self, view: _View) -> None:
+        """Make one pass over this hub's replicas, without network traffic."""
+        own_name, placement = self._node.name, Placement(view.weights)
+        is_same_disk = self._swept_view and self._swept_view.generations[own_name] == view.generations[own_name]
+
+        def is_unaffected(replica: Replica) -> bool:
+            return bool(
+                is_same_disk
+                and view.generations.get(replica.partner) == replica.partner_generation
+                and {own_name, replica.partner} == set(placement.select_homes(replica.id))
+            )
+
+        after_id = ""
+        while page := self._index.list_page(after_id, SWEEP_PAGE_SIZE):
+            await self._index.schedule_checks(replica.id for replica in page if not is_unaffected(replica))
+            after_id = page[-1].id
+            await asyncio.sleep(0)

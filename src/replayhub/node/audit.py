@@ -1,0 +1,172 @@
+"""Finds and repairs catalog rows that the version vector covers but the disk no longer holds correctly.
+
+Two checks recompute everything from stored rows, one page of one stream at a time. The local check finds rows that are
+lost or altered, and index entries that are lost. The Merkle comparison with a hub finds rows that are consistent in
+themselves but wrong. Sequence ranges are its tree nodes, and it requests a whole level in one message.
+"""
+
+import asyncio
+import logging
+import random
+from collections import Counter
+
+import msgspec
+from blake3 import blake3
+
+from replayhub.catalog import rows
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.records import Dot, Kind, decode_add, decode_prune, get_kind
+from replayhub.catalog.vectors import covers
+from replayhub.errors import InvalidRequestError, UnavailableError
+from replayhub.node.links import HubLink, HubLinks, call_each
+from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, RecordsResponse
+
+logger = logging.getLogger(__name__)
+
+PAGE_RECORD_COUNT = 1024
+PRUNE_PAGE_RECORD_COUNT = 8  # A prune record holds hundreds of IDs.
+FAN_OUT = 32
+REPAIR_BATCH_SIZE = 256
+PAGE_INTERVAL_SECONDS = 0.25
+PASS_INTERVAL_SECONDS = 3600.0
+FIRST_PASS_DELAY_SECONDS = 5.0
+
+Range = tuple[int, int]
+"""The first and the last sequence."""
+
+
+def compute_range_hashes(catalog: Catalog, request: GetRangeHashes) -> list[bytes]:
+    if sum(max(1, last - first + 1) for first, last in request.ranges) > PAGE_RECORD_COUNT:
+        raise InvalidRequestError(f"The ranges of one request may cover at most {PAGE_RECORD_COUNT} records.")
+    hashes = []
+    for first, last in request.ranges:
+        if not (catalog.is_in_effect(Dot(request.stream, first)) and catalog.is_in_effect(Dot(request.stream, last))):
+            raise UnavailableError(f"Sequences {first} to {last} of stream {request.stream} have not arrived here.")
+        bodies = catalog.read_intact(catalog.get_positions(request.stream, first, last))
+        content = sorted((rows.split_position(position)[1], body) for position, body in bodies.items())
+        hashes.append(blake3(msgspec.msgpack.encode(content)).digest(8))
+    return hashes
+
+
+def read_records(catalog: Catalog, request: GetRecords) -> RecordsResponse:
+    dots = {catalog.get_position(dot): dot for dot in request.dots if catalog.is_in_effect(dot)}
+    bodies = catalog.read_intact(dots)
+    prune_heads = catalog.get_heads(Kind.PRUNE) if None in bodies.values() else {}
+    return RecordsResponse([(dots[position], body) for position, body in bodies.items()], prune_heads)
+
+
+class CatalogAuditor:
+    def __init__(self, catalog: Catalog, links: HubLinks, generator: random.Random) -> None:
+        self._catalog = catalog
+        self._links = links
+        self._generator = generator
+
+    async def run_pass(self) -> None:
+        await asyncio.sleep(FIRST_PASS_DELAY_SECONDS)
+        start = self.find_next_page(None)
+        while start:
+            record_count, _ = await self.audit_page(start)
+            start = self.find_next_page(Dot(start.stream, start.sequence + record_count))
+            await asyncio.sleep(PAGE_INTERVAL_SECONDS)
+        await asyncio.sleep(PASS_INTERVAL_SECONDS)
+
+    def find_next_page(self, candidate: Dot | None) -> Dot | None:
+        """Return the first dot in effect from `candidate` on. Prunes come first, as they decide which adds live."""
+        if candidate and self._catalog.is_in_effect(candidate):
+            return candidate
+        after = (get_kind(candidate.stream), candidate.stream) if candidate else (-1, 0)
+        keys = ((get_kind(stream), stream) for stream in self._catalog.vector.heads)
+        following = min((key for key in keys if key > after), default=None)
+        return Dot(following[1], 1) if following else None
+
+    async def audit_page(self, start: Dot) -> tuple[int, int]:
+        """Audit and repair the page at `start`. Return the numbers of records checked and of faults found."""
+        stream, first = start
+        page_size = PRUNE_PAGE_RECORD_COUNT if get_kind(stream) == Kind.PRUNE else PAGE_RECORD_COUNT
+        last = min(self._catalog.vector.heads[stream], first + page_size - 1)
+        positions = self._catalog.get_positions(stream, first, last)
+        bodies = self._catalog.read_intact(positions)
+        unindexed = self._find_unindexed(get_kind(stream), bodies)
+        await self._catalog.restore(unindexed)
+        if len(bodies) < len(positions):
+            await self.repair_damaged_rows()
+        fault_count = len(positions) - len(bodies) + len(unindexed)
+        if links := self._links.list_reachable():
+            dots = await self._find_differences(self._generator.choice(links), stream, (first, last))
+            fault_count += await self._resolve_differences(dots)
+        if fault_count:
+            logger.warning("The audit found %d faulty rows in stream %d from sequence %d.", fault_count, stream, first)
+        return len(positions), fault_count
+
+    async def repair_damaged_rows(self) -> None:
+        """Replace a batch of the rows that failed their checksum, from the first hubs that have them."""
+        catalog = self._catalog
+        links = self._links.list_reachable()
+        for link in self._generator.sample(links, len(links)):
+            dots = [catalog.get_dot(position) for position in catalog.damaged_positions[:REPAIR_BATCH_SIZE]]
+            if not dots:
+                return
+            if not all(map(catalog.is_in_effect, dots)):
+                catalog.database.report_damage("a pending record, which no other hub is known to hold, is damaged")
+            for response in (await call_each([link], GetRecords(dots))).values():
+                # R9: a gap replaces an add only once this node holds the prunes that explain it.
+                accepts_gaps = covers(catalog.vector.heads, response.prune_heads)
+                await catalog.restore(
+                    {catalog.get_position(dot): body for dot, body in response.bodies if body or accepts_gaps}
+                )
+
+    def _find_unindexed(self, kind: int, bodies: rows.Bodies) -> rows.Bodies:
+        """Return the records that a lookup of their IDs would miss."""
+        if kind == Kind.ADD:
+            entries = [(decode_add(body).id, position) for position, body in bodies.items() if body]
+        elif kind == Kind.PRUNE:
+            prunes = {position: decode_prune(body) for position, body in bodies.items() if body}
+            entries = [(segment_id, position) for position, prune in prunes.items() for segment_id in prune.ids]
+        else:
+            return {}
+        indexed = set(rows.search_index(self._catalog.database, [segment_id for segment_id, _ in entries]))
+        return {position: bodies[position] for segment_id, position in entries if (segment_id, position) not in indexed}
+
+    async def _find_differences(self, link: HubLink, stream: int, root: Range) -> list[Dot]:
+        dots, level = [], [root]
+        while level:
+            request = GetRangeHashes(stream, level)
+            remote_hashes = (await call_each([link], request)).get(link.name)
+            if remote_hashes is None:
+                return []
+            pairs = zip(level, compute_range_hashes(self._catalog, request), remote_hashes, strict=True)
+            differing = [span for span, local_hash, remote_hash in pairs if local_hash != remote_hash]
+            dots += [Dot(stream, first) for first, last in differing if first == last]
+            level = [child for first, last in differing if first < last for child in _split_range(first, last)]
+        return dots
+
+    async def _resolve_differences(self, dots: list[Dot]) -> int:
+        """Restore the records at `dots` that are wrong here, and return their number.
+
+        A hub's gap never removes a local add: the prune behind it arrives by sync. A hub's add fills a local gap
+        unless a prune explains that gap. So nodes whose prunes differ for a moment need no agreement to be audited.
+        """
+        if not dots:
+            return 0
+        votes: dict[int, Counter[bytes]] = {}
+        for response in (await call_each(self._links.list_reachable(), GetRecords(dots))).values():
+            for dot, body in response.bodies:
+                if body:
+                    votes.setdefault(self._catalog.get_position(dot), Counter())[body] += 1
+        repairs: rows.Bodies = {}
+        for position, local_body in self._catalog.read_intact(votes).items():
+            body, vote_count = votes[position].most_common(1)[0]
+            if local_body:
+                is_wrong = vote_count > votes[position][local_body] + 1
+            else:
+                is_add = self._catalog.get_kind_at(position) == Kind.ADD
+                is_wrong = not (is_add and self._catalog.look_up([decode_add(body).id]).prunes)
+            if is_wrong:
+                repairs[position] = body
+        await self._catalog.restore(repairs)
+        return len(repairs)
+
+
+def _split_range(first: int, last: int) -> list[Range]:
+    step = -((first - last - 1) // FAN_OUT)
+    return [(start, min(last, start + step - 1)) for start in range(first, last + 1, step)]

@@ -1,0 +1,164 @@
+"""The parts that every node has, and their life cycle."""
+
+import abc
+import asyncio
+import contextlib
+import functools
+from collections.abc import AsyncIterator, Coroutine, Iterable, Mapping
+from typing import Any, TypeVar, cast
+
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.database import Transaction
+from replayhub.catalog.settings import Setting
+from replayhub.concurrency import repeat_forever
+from replayhub.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
+from replayhub.node.audit import CatalogAuditor
+from replayhub.node.disk_identity import DiskIdentity
+from replayhub.node.environment import Environment
+from replayhub.node.fetcher import SegmentFetcher
+from replayhub.node.follower import CatalogFollower
+from replayhub.node.links import HubLink, HubLinks
+from replayhub.store.cache import SegmentCache
+from replayhub.store.files import SegmentFiles
+from replayhub.transport.messages.base import Empty, R, Request
+from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentPage
+from replayhub.transport.messages.sync import HubState, Ping
+from replayhub.transport.service import Principal, Route, SegmentSource
+
+T = TypeVar("T")
+
+ROW_REPAIR_INTERVAL_SECONDS = 0.5
+
+
+def parse_page_token(page_token: str) -> tuple[int, int]:
+    """Return the two integers of a token that this node issued."""
+    with contextlib.suppress(ValueError):
+        first, second = map(int, page_token.split(":"))
+        if 0 <= second < 2**63:
+            return first, second
+    raise InvalidRequestError(f"Invalid page_token {page_token!r:.100}: pass the one from the previous page.")
+
+
+class Node(abc.ABC):
+    routes: Mapping[type[Request[Any]], Route]
+
+    def __init__(self, environment: Environment, name: str, initial_settings: Iterable[Setting]) -> None:
+        self.environment = environment
+        self.name = name
+        self.database = environment.database
+        self.catalog = Catalog(self.database, initial_settings)
+        self.links = HubLinks(environment, self.catalog, name)
+        self.disk = DiskIdentity(environment, self.links.changed)
+        self.follower = CatalogFollower(self.catalog, self.get_hub_state)
+        self.auditor = CatalogAuditor(self.catalog, self.links, environment.random)
+        self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking)
+        cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking)
+        self.cache = SegmentCache(cache_files, self.get_cache_capacity, self.catalog.check_not_pruned)
+        self.fetcher = SegmentFetcher(self.catalog, self.cache, self.list_sources, self.start_task)
+        self.catalog.prune_listeners.append(self._discard_cached_on_commit)
+        self._task_group: asyncio.TaskGroup | None = None
+        self._tasks: dict[asyncio.Task[Any], None] = {}
+
+    @abc.abstractmethod
+    def describe_obstacle(self) -> str | None:
+        """Return why this node may not answer clients now, as the predicate of a sentence, or None if it may."""
+
+    @abc.abstractmethod
+    def get_hub_state(self) -> HubState | None: ...
+
+    @abc.abstractmethod
+    def get_cache_capacity(self) -> int: ...
+
+    @abc.abstractmethod
+    def list_sources(self, segment_id: str, /) -> list[HubLink]:
+        """Return the hubs from which to download a segment, best first."""
+
+    @abc.abstractmethod
+    def list_background_work(self) -> list[Coroutine[Any, Any, object]]: ...
+
+    @contextlib.asynccontextmanager
+    async def run(self) -> AsyncIterator[None]:
+        """Run the node while the context is open. An unexpected exception in any of its tasks ends the context."""
+        async with asyncio.TaskGroup() as self._task_group:
+            try:
+                self.start_task(self.database.run())
+                await self.disk.save()
+                self.start_task(self.cache.load_entries())
+                self.start_task(repeat_forever(self.cache.delete_discarded))
+                self.start_task(repeat_forever(self.auditor.run_pass))
+                self.start_task(repeat_forever(self.auditor.repair_damaged_rows, ROW_REPAIR_INTERVAL_SECONDS))
+                for work in self.list_background_work():
+                    self.start_task(work)
+                yield
+            finally:
+                self._task_group = None
+                for task in self._tasks:
+                    task.cancel()
+
+    def start_task(self, work: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
+        if self._task_group is None:
+            work.close()
+            raise UnavailableError(f"{self.name} is stopping.")
+        task = self._task_group.create_task(work)
+        self._tasks[task] = None
+        task.add_done_callback(self._tasks.pop)
+        return task
+
+    @property
+    def is_ready(self) -> bool:
+        return self.describe_obstacle() is None
+
+    def check_ready(self) -> None:
+        if obstacle := self.describe_obstacle():
+            raise UnavailableError(f"{self.name} {obstacle}.")
+
+    async def handle_ping(self, _principal: Principal, _request: Ping) -> Empty:
+        return Empty()
+
+    async def handle_request(self, principal: Principal, request: Request[R]) -> R:
+        route = self.routes[type(request)]
+        principal.require_role(*route.roles)
+        if route.needs_readiness and principal.role != "hub":  # Hubs need each other in order to become ready.
+            self.check_ready()
+        return cast("R", await route.handle(principal, request))
+
+    @contextlib.asynccontextmanager
+    async def open_segment_file(self, segment_id: str, *, may_fetch: bool) -> AsyncIterator[SegmentSource]:
+        """Open the durable or the cached file of a segment. With `may_fetch`, download it first if there is none."""
+        self.catalog.check_not_pruned(segment_id)
+        file = self.durable_files.volume.open_file(segment_id)
+        if file is None:
+            with self.cache.pin(segment_id):
+                if may_fetch:
+                    await self.fetcher.fetch_segment(segment_id)
+                is_cached = self.cache.is_ready(segment_id) or await self.cache.verify_entry(segment_id)
+            self.catalog.check_not_pruned(segment_id)
+            file = (self.cache.files if is_cached else self.durable_files).volume.open_file(segment_id)
+        if file is None:
+            raise NotFoundError(f"{self.name} does not hold segment {segment_id}.")
+        with contextlib.closing(file):
+            yield SegmentSource(file.size, functools.partial(self.durable_files.read_chunks, file))
+
+    def list_segments(self, request: ListSegments) -> SegmentPage:
+        generation, position = parse_page_token(request.page_token or f"{self.disk.generation}:0")
+        if generation != self.disk.generation:
+            raise ConflictError(f"page_token is from another node, or {self.name} was rebuilt. Restart the listing.")
+        adds, next_position = self.catalog.list_page(position, request.filter.matches)
+        next_page_token = None if next_position is None else f"{generation}:{next_position}"
+        return SegmentPage(list(map(SegmentEntry.from_add, adds)), next_page_token)
+
+    def get_common_status(self) -> dict[str, Any]:
+        """Return the fields of `NodeStatus` that do not depend on the role."""
+        totals = self.catalog.get_totals()
+        return {
+            "name": self.name,
+            "segment_count": totals.live_count,
+            "segment_bytes": totals.live_bytes,
+            "damaged_row_count": len(self.catalog.damaged_positions),
+            "cache_bytes": self.cache.used_bytes,
+            "free_bytes": self.durable_files.volume.get_free_bytes(),
+            "links": [LinkStatus(link.name, link.url, link.is_up, link.error) for link in self.links],
+        }
+
+    def _discard_cached_on_commit(self, transaction: Transaction, segment_ids: list[str]) -> None:
+        transaction.on_commit(lambda: self.cache.discard(segment_ids))

@@ -1,0 +1,113 @@
+"""The requesting side of anti-entropy.
+
+Each exchange sends this node's vector and receives the records beyond it. A hub that has none holds the request until
+it has, so records stream over the open connection. No exchange depends on an earlier one, which makes a lost, late or
+repeated message harmless.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn
+
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.records import Run
+from replayhub.concurrency import cancel_tasks
+from replayhub.errors import ConfigurationError, ReplayHubError, UnreachableError
+from replayhub.node.links import CompletedSync, HubLink
+from replayhub.transport.messages.sync import HubState, Ping, Sync
+
+POLL_SECONDS = 1.0
+RESPONSE_TIMEOUT_SECONDS = 1.5
+MAX_RESPONSE_TIMEOUT_SECONDS = 30.0
+RECONNECT_INTERVAL_SECONDS = 0.4
+PING_TIMEOUT_SECONDS = (2.0, 2.0, 2.0, 2.0, 8.0)
+SYNC_ID_LIMIT = 4096
+
+
+class CatalogFollower:
+    def __init__(self, catalog: Catalog, get_own_state: Callable[[], HubState | None]) -> None:
+        self.is_sealed = False  # R13: a drained hub takes no more records, so it is never a new record's second copy.
+        self._catalog = catalog
+        self._get_own_state = get_own_state
+        self._timeouts: dict[str, float] = {}
+
+    async def follow_hub(self, link: HubLink, poll: Callable[[HubLink], Awaitable[object]]) -> NoReturn:
+        """Call `poll` repeatedly, and reconnect after each failure."""
+        while True:
+            try:
+                await poll(link)
+                self._timeouts.pop(link.name, None)
+            except ReplayHubError as error:
+                link.record_failure(error)
+                await asyncio.sleep(RECONNECT_INTERVAL_SECONDS / 4)
+                if isinstance(error, UnreachableError):
+                    # Where pings succeed and exchanges keep timing out, the link is slow rather than broken.
+                    self._timeouts[link.name] = min(MAX_RESPONSE_TIMEOUT_SECONDS, 2 * self._get_timeout(link))
+                    await _wait_until_reachable(link)
+                else:
+                    await asyncio.sleep(RECONNECT_INTERVAL_SECONDS)
+
+    def _get_timeout(self, link: HubLink) -> float:
+        return self._timeouts.get(link.name, RESPONSE_TIMEOUT_SECONDS)
+
+    async def exchange_records(
+        self, link: HubLink, wait_seconds: float = 0.0, id_limit: int = SYNC_ID_LIMIT, runs: Sequence[Run] = ()
+    ) -> bool:
+        """Offer `runs`, merge one batch of the hub's records, and return whether this node has caught up with it."""
+        link.exchange_count += 1
+        exchange_number, session = link.exchange_count, link.session
+        request = Sync(
+            summary=self._catalog.vector.summarize(in_full=link.needs_full_vector),
+            id_limit=id_limit,
+            wait_seconds=wait_seconds if link.is_up else 0.0,
+            witnessed_disk=link.witnessed_disk,
+            sender=self._get_own_state(),
+            runs=list(runs),
+            session=link.remote_session,
+        )
+        response = await link.channel.call(request, request.wait_seconds + self._get_timeout(link))
+        if response.hub.name != link.name:
+            raise ConfigurationError(f"{link.url} should be hub {link.name}, but hub {response.hub.name} answered.")
+        if link.session != session:
+            return False  # R12: the response may be from a process whose disk has been replaced since.
+        link.observe_state(response.hub)
+        link.remote_session, link.witnessed_disk = response.session, response.hub.disk
+        link.needs_full_vector = response.needs_full_vector or (link.needs_full_vector and not response.is_complete)
+        if response.summary:
+            heads = self._catalog.vector.expand(response.summary)
+            link.heads = link.heads if heads is None else heads
+            link.needs_full_vector |= heads is None
+        if not self.is_sealed:
+            await self._catalog.merge(response.runs, values={f"witness/{link.name}": response.hub.disk})
+            if response.is_complete and not link.get_sync_after(exchange_number):
+                link.completed_sync = CompletedSync(exchange_number, response.pending_heads)
+        if response.summary:
+            await self._catalog.confirm(response.summary.heads)
+        link.record_success()
+        return response.is_complete
+
+
+async def _wait_until_reachable(link: HubLink) -> None:
+    """Start pings at a fixed interval without waiting for earlier ones, whose packets may have been dropped."""
+    answered = asyncio.Event()
+
+    async def ping_hub(timeout_seconds: float) -> None:
+        try:
+            await link.channel.call(Ping(), timeout_seconds)
+        except ReplayHubError as error:
+            link.error = str(error)
+        else:
+            answered.set()
+
+    pings: list[asyncio.Task[None]] = []
+    try:
+        for timeout_seconds in itertools.cycle(PING_TIMEOUT_SECONDS):
+            pings = [*(ping for ping in pings if not ping.done()), asyncio.create_task(ping_hub(timeout_seconds))]
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(RECONNECT_INTERVAL_SECONDS):
+                    await answered.wait()
+                return
+    finally:
+        await cancel_tasks(pings)

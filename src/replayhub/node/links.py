@@ -1,0 +1,142 @@
+"""A node's links to the member hubs, and what it last heard from each."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from typing import Any, NamedTuple, NoReturn
+
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.settings import HubMember
+from replayhub.catalog.vectors import Heads
+from replayhub.concurrency import Signal, gather_all, get_time
+from replayhub.errors import NotFoundError, ReplayHubError
+from replayhub.node.environment import Environment
+from replayhub.transport.messages.base import R, Request
+from replayhub.transport.messages.sync import DiskVersion, HubState
+from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
+
+
+class CompletedSync(NamedTuple):
+    """An exchange after which this node held everything that the hub could show it."""
+
+    exchange_number: int
+    pending_heads: Heads
+
+
+class HubLink:
+    def __init__(self, environment: Environment, member: HubMember, changed: Signal) -> None:
+        self.name = member.name
+        self.url = member.url
+        self.channel = environment.create_channel(member.url)
+        self.is_up = False  # This node's latest exchange with the hub succeeded.
+        self.error: str | None = None
+        self.state: HubState | None = None
+        self.heads: Heads | None = None  # A vector that the hub's present process has reached.
+        self.last_contact_time: float | None = None
+        self.exchange_count = 0
+        self.completed_sync: CompletedSync | None = None
+        self.needs_full_vector = False
+        self.witnessed_disk = environment.database.get_value(f"witness/{self.name}", DiskVersion)
+        # R12: `session` changes whenever another process of the hub appears. Records and vouches count only within the
+        # session in which they were requested, so nothing that a wiped hub sent earlier can arrive after its recovery.
+        self.session = environment.create_nonce()
+        self.remote_session = 0  # The hub's `session` for this node.
+        self._create_nonce = environment.create_nonce
+        self._changed = changed
+
+    @property
+    def is_accepting(self) -> bool:
+        return self.is_up and self.state is not None and self.state.is_accepting
+
+    def get_sync_after(self, exchange_count: int) -> CompletedSync | None:
+        """Return the latest completed sync, if it started after `exchange_count` was read from this link."""
+        completed = self.completed_sync
+        return completed if completed and completed.exchange_number > exchange_count else None
+
+    def observe_state(self, state: HubState) -> None:
+        if self.state is None or self.state.disk.incarnation != state.disk.incarnation:
+            self.session = self._create_nonce()
+            self.heads = None
+            self.remote_session = 0
+        self.state = state
+        self.last_contact_time = get_time()
+        self._changed.notify()
+
+    def record_success(self) -> None:
+        if self.error:
+            logger.info("Hub %s is reachable.", self.name)
+        self.is_up, self.error = True, None
+        self._changed.notify()
+
+    def record_failure(self, error: ReplayHubError) -> None:
+        if self.error is None:
+            logger.warning("Cannot sync with hub %s: %s", self.name, error)
+        self.is_up, self.error = False, str(error)
+        self._changed.notify()
+
+
+class HubLinks:
+    """One link for each member other than this node."""
+
+    def __init__(self, environment: Environment, catalog: Catalog, own_name: str) -> None:
+        self.changed = Signal()
+        self._environment = environment
+        self._catalog = catalog
+        self._own_name = own_name
+        self._links: dict[str, HubLink] = {}
+        self._settings_change_count = -1
+
+    def __iter__(self) -> Iterator[HubLink]:
+        return iter(self._get_links().values())
+
+    def get_link(self, name: str) -> HubLink:
+        if link := self._get_links().get(name):
+            return link
+        raise NotFoundError(f"{name!r} is not a member hub. Other members: {', '.join(self._get_links())}.")
+
+    def list_reachable(self) -> list[HubLink]:
+        return [link for link in self if link.is_up]
+
+    def _get_links(self) -> dict[str, HubLink]:
+        settings = self._catalog.settings
+        if self._settings_change_count != settings.change_count:
+            self._settings_change_count = settings.change_count
+            existing = {(link.name, link.url): link for link in self._links.values()}
+            self._links = {
+                member.name: existing.get((member.name, member.url)) or HubLink(self._environment, member, self.changed)
+                for member in settings.list_members()
+                if member.name != self._own_name
+            }
+            self.changed.notify()
+        return self._links
+
+    async def run_for_each(self, maintain_link: Callable[[HubLink], Coroutine[Any, Any, None]]) -> NoReturn:
+        """Keep one task running `maintain_link` for each link, as members come and go."""
+        tasks: dict[HubLink, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                current = {link: tasks.get(link) or group.create_task(maintain_link(link)) for link in self}
+                for link, task in tasks.items():
+                    if link not in current:
+                        task.cancel()
+                tasks.clear()
+                tasks.update(current)
+                await self._catalog.changed.wait_until(lambda: list(self) != list(tasks))
+
+
+async def call_each(
+    links: Iterable[HubLink], request: Request[R], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS
+) -> dict[str, R]:
+    """Send `request` to all `links` concurrently, and return the successful responses by hub name."""
+    responses: dict[str, R] = {}
+
+    async def call_hub(link: HubLink) -> None:
+        try:
+            responses[link.name] = await link.channel.call(request, timeout_seconds)
+        except ReplayHubError as error:
+            logger.debug("%s failed at hub %s: %s", type(request).__name__, link.name, error)
+
+    await gather_all(*map(call_hub, links))
+    return responses

@@ -1,0 +1,83 @@
+"""The durable cursor of each agent (R14, R15)."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from replayhub.catalog.database import Database, Transaction
+from replayhub.catalog.dot_sets import DotSet
+from replayhub.concurrency import KeyedLock
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS cursors (
+    agent TEXT PRIMARY KEY, handed BLOB NOT NULL, delivered BLOB NOT NULL, committed BLOB NOT NULL,
+    details BLOB NOT NULL);
+"""
+
+
+class Session(msgspec.Struct, frozen=True):
+    """The one process that may use an agent name, from its open or latest load."""
+
+    id: str
+    batch_number: int = 0
+    batch: dict[str, bool] = {}  # The `redelivered` flag of each ID in batch `batch_number`, for a retry.
+
+
+@dataclass(frozen=True)
+class Cursor:
+    """Invariant: `committed` is a subset of `delivered`, which is a subset of `handed`.
+
+    An agent's own, rejected and pruned dots join `delivered` when a pull passes them, which keeps the sets compact.
+    """
+
+    agent: str
+    handed: DotSet = field(default_factory=DotSet)  # Never shrinks.
+    delivered: DotSet = field(default_factory=DotSet)  # Committed, or handed to the present session.
+    committed: DotSet = field(default_factory=DotSet)
+    session: Session | None = None
+    fenced_session_ids: tuple[str, ...] = ()  # The latest few, so that a delayed request cannot reopen them.
+    rejections: dict[str, str] = field(default_factory=dict)  # Reasons by segment ID.
+    last_pull_time: float | None = None
+
+
+_Details = tuple[Session | None, tuple[str, ...], dict[str, str], float | None]
+
+
+class CursorStore:
+    def __init__(self, database: Database) -> None:
+        database.create_tables(_SCHEMA)
+        self.locks = KeyedLock()  # Held from the read of a cursor until its replacement is stored.
+        self.by_agent: dict[str, Cursor] = {}
+        self._database = database
+        for agent, handed, delivered, committed, details in database.query("SELECT * FROM cursors"):
+            dot_sets = DotSet.deserialize(handed), DotSet.deserialize(delivered), DotSet.deserialize(committed)
+            other_fields: _Details = msgspec.msgpack.decode(details, type=_Details)
+            self.by_agent[agent] = Cursor(agent, *(dot_sets + other_fields))
+
+    def get_or_create(self, agent_name: str) -> Cursor:
+        """R16: a name that is new here may have been in use on a disk that was lost."""
+        return self.by_agent.get(agent_name) or Cursor(agent_name, handed=self._get_presumed_handed())
+
+    def _get_presumed_handed(self) -> DotSet:
+        data = self._database.get_value("presumed_handed", bytes)
+        return DotSet.deserialize(data) if data else DotSet()
+
+    async def save(self, cursors: Iterable[Cursor], presumed_handed: DotSet | None = None) -> None:
+        """Replace `cursors` atomically. Memory changes only once the disk has."""
+        by_agent = {cursor.agent: cursor for cursor in cursors}
+
+        def write_cursors(transaction: Transaction) -> None:
+            if presumed_handed:
+                transaction.set_value("presumed_handed", presumed_handed.serialize())
+            rows = map(_encode_cursor, by_agent.values())
+            transaction.execute_many("INSERT OR REPLACE INTO cursors VALUES (?, ?, ?, ?, ?)", rows)
+            transaction.on_commit(lambda: self.by_agent.update(by_agent))
+
+        await self._database.write(write_cursors)
+
+
+def _encode_cursor(cursor: Cursor) -> tuple[str | bytes, ...]:
+    details: _Details = cursor.session, cursor.fenced_session_ids, cursor.rejections, cursor.last_pull_time
+    dot_sets = cursor.handed, cursor.delivered, cursor.committed
+    return cursor.agent, *(dot_set.serialize() for dot_set in dot_sets), msgspec.msgpack.encode(details)

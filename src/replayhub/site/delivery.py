@@ -1,0 +1,101 @@
+"""Hands segments to agents, each at most once as unseen (P3, R14)."""
+
+import asyncio
+from dataclasses import replace
+
+from pyroaring import BitMap64
+
+from replayhub.catalog.records import Add
+from replayhub.concurrency import get_time
+from replayhub.errors import ConflictError
+from replayhub.node.base import Node
+from replayhub.site.cursors import Cursor, CursorStore, Session
+from replayhub.site.outbox import Outbox
+from replayhub.site.prefetch import RETRY_SECONDS, Prefetcher
+from replayhub.site.pull_scan import Candidate, PullScan
+from replayhub.site.recovery import is_registered
+from replayhub.site.sessions import Sessions
+from replayhub.transport.messages.agent import CountPending, Delivery, Pull, PullBatch
+from replayhub.transport.messages.status import SegmentEntry
+from replayhub.transport.service import Principal
+
+
+class Deliverer:
+    def __init__(
+        self, node: Node, cursors: CursorStore, sessions: Sessions, prefetcher: Prefetcher, outbox: Outbox
+    ) -> None:
+        self._node = node
+        self._cursors = cursors
+        self._sessions = sessions
+        self._prefetcher = prefetcher
+        self._outbox = outbox
+        self._scans: dict[str, tuple[Pull, PullScan]] = {}  # The first request and state of each agent's latest pull.
+
+    async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
+        deadline = get_time() + request.wait_seconds
+        while True:
+            async with self._cursors.locks.hold(request.agent):
+                cursor, session = self._sessions.get_session(request)
+                if session.batch_number == request.batch_number:
+                    return self._repeat_batch(session)
+                scan = self._get_scan(cursor, request)
+                has_advanced = scan.examine_next(cursor)
+                batch = scan.list_ready(request.limit) if is_registered(self._node) else {}
+                deliveries = await self._hand_over(cursor, request, scan, batch)
+                scan.request_downloads(request.limit - len(batch))
+            if deliveries or scan.is_finished or (not has_advanced and get_time() >= deadline):
+                return PullBatch(deliveries, scan.is_finished, request.batch_number + bool(deliveries))
+            if has_advanced:
+                await asyncio.sleep(0)
+            else:
+                await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, deadline - get_time()))
+                scan.retry_deferred()
+
+    def _get_scan(self, cursor: Cursor, request: Pull) -> PullScan:
+        first_request, scan = self._scans.get(request.agent, (None, None))
+        if first_request and scan and first_request.session == request.session:
+            if request.pull_number < first_request.pull_number:
+                raise ConflictError(f"Pull {request.pull_number} ended when pull {first_request.pull_number} began.")
+            if (request.pull_number, request.tasks) == (first_request.pull_number, first_request.tasks):
+                return scan
+        scan = PullScan(self._node, self._prefetcher, self._outbox.find_published, cursor, request.tasks)
+        self._scans[request.agent] = request, scan
+        return scan
+
+    async def _hand_over(
+        self, cursor: Cursor, request: Pull, scan: PullScan, batch: dict[str, Candidate]
+    ) -> list[Delivery]:
+        flags = {key: cursor.handed.contains_any(item.positions, item.add.task) for key, item in batch.items()}
+        positions = scan.skipped | BitMap64([position for item in batch.values() for position in item.positions])
+        cursor = replace(
+            cursor,
+            handed=cursor.handed.with_positions(positions, scan.tasks),
+            delivered=cursor.delivered.with_positions(positions, scan.tasks),
+            last_pull_time=self._node.environment.get_wall_time(),
+        )
+        if batch:
+            # R14: `handed` is durable before the response exists, so no crash can present these as unseen again. The
+            # batch is stored with it, so a lost response can be repeated to the same process instead.
+            await self._cursors.save([replace(cursor, session=Session(request.session, request.batch_number, flags))])
+        else:
+            self._cursors.by_agent[cursor.agent] = cursor  # Skipped positions need no write: a later scan finds them.
+        scan.mark_delivered(batch)
+        return [self._create_delivery(item.add, is_redelivered=flags[key]) for key, item in batch.items()]
+
+    def _repeat_batch(self, session: Session) -> PullBatch:
+        live = self._node.catalog.look_up(session.batch).adds
+        deliveries = [
+            self._create_delivery(next(iter(live[segment_id].values())), is_redelivered=is_redelivered)
+            for segment_id, is_redelivered in session.batch.items()
+            if segment_id in live
+        ]
+        return PullBatch(deliveries, is_finished=False, next_batch_number=session.batch_number + 1)
+
+    def _create_delivery(self, add: Add, *, is_redelivered: bool) -> Delivery:
+        entry = SegmentEntry.from_add(add)
+        cache = self._node.cache
+        return Delivery(entry, is_redelivered, cache.files.volume.get_path(entry.id), cache.get_verified_time(entry.id))
+
+    async def handle_count_pending(self, _principal: Principal, request: CountPending) -> int:
+        cursor, _ = self._sessions.get_session(request)
+        return self._scans[request.agent][1].count_pending(cursor) if request.agent in self._scans else 0

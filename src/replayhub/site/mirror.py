@@ -1,0 +1,63 @@
+"""Mirrors the catalog, and ranks the hubs for this site.
+
+The best hub streams records. The others are polled less often, which keeps their health known and their connections
+open, and delivers records that the best hub cannot see.
+"""
+
+import asyncio
+
+from blake3 import blake3
+
+from replayhub.node.base import Node
+from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
+from replayhub.node.links import HubLink
+
+BATCHING_DELAY_SECONDS = 0.05
+STANDBY_POLL_SECONDS = (2.0, 3.0)
+CATCH_UP_POLL_SECONDS = 0.25
+CATCH_UP_ID_LIMIT = 64
+
+
+class CatalogMirror:
+    def __init__(self, node: Node, preferred_hub: str | None) -> None:
+        self.has_caught_up = False
+        self._node = node
+        self._preferred_hub = preferred_hub
+
+    def rank_hubs(self) -> list[HubLink]:
+        """Return the reachable hubs, best first. Sites order the standbys differently, which spreads a failover."""
+
+        def get_rank(link: HubLink) -> tuple[bool, bool, bytes]:
+            is_isolated = not (link.state and link.state.has_peer)
+            tiebreak = blake3(f"{self._node.name}/{link.name}".encode()).digest(8)
+            return is_isolated, link.name != self._preferred_hub, tiebreak
+
+        return sorted(self._node.links.list_reachable(), key=get_rank)
+
+    async def maintain_link(self, link: HubLink) -> None:
+        await self._node.follower.follow_hub(link, self._poll_hub)
+
+    async def _poll_hub(self, link: HubLink) -> None:
+        follower, changed = self._node.follower, self._node.links.changed
+
+        def is_best() -> bool:
+            return self.rank_hubs()[:1] == [link]
+
+        if is_best():
+            if await follower.exchange_records(link, POLL_SECONDS if self._node.is_ready else CATCH_UP_POLL_SECONDS):
+                self._record_catch_up()
+                await asyncio.sleep(BATCHING_DELAY_SECONDS)
+            return
+        # While the best hub sends the whole catalog, large batches from the others would only repeat it.
+        id_limit = SYNC_ID_LIMIT if self.has_caught_up else CATCH_UP_ID_LIMIT
+        interval_seconds = CATCH_UP_POLL_SECONDS
+        if await follower.exchange_records(link, id_limit=id_limit):
+            self._record_catch_up()
+            if self._node.is_ready:
+                interval_seconds = self._node.environment.random.uniform(*STANDBY_POLL_SECONDS)
+        await changed.wait_until(is_best, interval_seconds)
+
+    def _record_catch_up(self) -> None:
+        if not self.has_caught_up:
+            self.has_caught_up = True
+            self._node.links.changed.notify()

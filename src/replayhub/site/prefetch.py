@@ -1,0 +1,136 @@
+"""Decides which segments the site downloads, and in which order: those that a pull waits for, then new ones."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from pyroaring import BitMap64
+
+from replayhub.catalog.records import Add
+from replayhub.concurrency import Signal, get_time
+from replayhub.errors import ReplayHubError, UnavailableError
+from replayhub.node.base import Node
+from replayhub.site.balanced_queue import BalancedQueue
+from replayhub.site.cursors import CursorStore
+from replayhub.site.mirror import CatalogMirror
+from replayhub.site.outbox import Outbox
+
+logger = logging.getLogger(__name__)
+
+DEMAND_CONCURRENCY = 4
+PREFETCH_CONCURRENCY = 3
+MAX_GROUP_LENGTH = 1024
+SCAN_BATCH_SIZE = 1024
+RESUME_COUNT_PER_STREAM = 256
+PREFETCH_ATTEMPT_COUNT = 4
+RETRY_SECONDS = 0.5
+OWN_UPLOAD_WAIT_SECONDS = 2.0
+ACTIVE_AGENT_SECONDS = 1800.0
+
+
+class Job(NamedTuple):
+    position: int
+    add: Add
+    attempt_count: int = 0
+
+
+class Prefetcher:
+    def __init__(
+        self, node: Node, cursors: CursorStore, mirror: CatalogMirror, outbox: Outbox, tasks: Sequence[str] | None
+    ) -> None:
+        self.fetched_positions = BitMap64()  # A hint at what the cache holds, with which a pull finds it first.
+        self.download_ended = Signal()
+        self.queue: BalancedQueue[Job] = BalancedQueue(MAX_GROUP_LENGTH)
+        self._node = node
+        self._catalog = node.catalog
+        self._cursors = cursors
+        self._mirror = mirror
+        self._outbox = outbox
+        self._tasks = tasks
+        self._demands: dict[str, Job] = {}
+        self._active_demands: set[str] = set()
+        self._retry_times: dict[str, float] = {}
+        self._scanned: BitMap64 | None = None
+        self._queued = Signal()
+        node.cache.is_needed = self._is_needed
+
+    def request_download(self, position: int, add: Add) -> None:
+        if add.id not in self._active_demands:
+            self._demands[add.id] = Job(position, add)
+            self._queued.notify()
+
+    def has_failed_recently(self, segment_id: str) -> bool:
+        return segment_id in self._retry_times and get_time() < self._retry_times[segment_id]
+
+    async def queue_new_segments(self) -> None:
+        catalog = self._catalog
+        if self._scanned is None:
+            await self._node.links.changed.wait_until(lambda: self._mirror.has_caught_up and self._node.is_ready)
+            self._scanned = catalog.add_positions - self._select_resumed()
+        while not (positions := (catalog.add_positions - self._scanned)[:SCAN_BATCH_SIZE]):
+            await catalog.changed.wait()
+        for position, add in catalog.read_adds(list(positions)).items():
+            if self._tasks is None or add.task in self._tasks:
+                self.queue.push(add.task, add.site, Job(position, add))
+        self._scanned |= positions
+        self._scanned.run_optimize()
+        self._queued.notify()
+
+    def _select_resumed(self) -> BitMap64:
+        """After a start, prefetch only the recent segments that some agent lacks, not the whole history."""
+        recent = BitMap64()
+        for stream, head in self._catalog.vector.summarize().heads.items():
+            recent.update(self._catalog.get_positions(stream, max(1, head - RESUME_COUNT_PER_STREAM), head))
+        lacking = (recent - cursor.delivered.get_scanned() for cursor in self._cursors.by_agent.values())
+        return BitMap64().union(*lacking)
+
+    async def serve_demand(self) -> None:
+        await self._queued.wait_until(lambda: self._demands)
+        job = self._demands.pop(segment_id := next(iter(self._demands)))
+        self._active_demands.add(segment_id)
+        try:
+            await self._download(job)
+        finally:
+            self._active_demands.remove(segment_id)
+
+    async def prefetch_next(self) -> None:
+        await self._queued.wait_until(lambda: self.queue)
+        if not self._mirror.rank_hubs() or not self._node.cache.has_room_for(self.queue.peek().add.size):
+            await asyncio.sleep(RETRY_SECONDS)  # Evicting an unread segment would only mean downloading it twice.
+            return
+        job = self.queue.pop()
+        if not await self._download(job) and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
+            await asyncio.sleep(RETRY_SECONDS)
+            self.queue.push(job.add.task, job.add.site, job._replace(attempt_count=job.attempt_count + 1))
+
+    async def _download(self, job: Job) -> bool:
+        """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
+        segment_id = job.add.id
+        await self._outbox.changed.wait_until(lambda: segment_id not in self._outbox.entries, OWN_UPLOAD_WAIT_SECONDS)
+        try:
+            await self._node.fetcher.fetch_segment(segment_id)
+        except ReplayHubError as error:
+            logger.debug("Cannot download segment %s: %s", segment_id, error)
+            now = get_time()
+            self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
+            self._retry_times[segment_id] = now + RETRY_SECONDS
+            return not isinstance(error, UnavailableError)
+        else:
+            self.fetched_positions.add(job.position)
+            return True
+        finally:
+            self.download_ended.notify()
+
+    def _is_needed(self, segment_id: str) -> bool:
+        """Return whether an agent that pulled recently has yet to be handed the segment."""
+        with contextlib.suppress(ReplayHubError):
+            if adds := self._catalog.look_up([segment_id]).adds.get(segment_id):
+                task = next(iter(adds.values())).task
+                earliest_time = self._node.environment.get_wall_time() - ACTIVE_AGENT_SECONDS
+                return any(
+                    (cursor.last_pull_time or 0) > earliest_time and not cursor.delivered.contains_any(adds, task)
+                    for cursor in self._cursors.by_agent.values()
+                )
+        return False

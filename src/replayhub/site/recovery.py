@@ -1,0 +1,91 @@
+"""Registration, and the recovery of a site from an empty or old disk (R16)."""
+
+from dataclasses import replace
+
+from replayhub.catalog.dot_sets import DotSet, import_dot_set
+from replayhub.catalog.settings import SiteRegistration
+from replayhub.catalog.vectors import covers
+from replayhub.node.base import Node
+from replayhub.node.hedging import run_hedged
+from replayhub.node.links import HubLink, call_each
+from replayhub.site.cursors import Cursor, CursorStore
+from replayhub.site.mirror import CatalogMirror
+from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
+
+REGISTRATION_HEDGE_SECONDS = 2.0
+
+
+def is_registered(node: Node) -> bool:
+    """Return whether two hubs know that this site hands out segments, and its cursors account for all that it has."""
+    registration = node.catalog.settings.get(SiteRegistration, node.name)
+    if registration is None:
+        return False
+    return registration.disk_generation == node.disk.generation or node.disk.recovery_count > 0
+
+
+class SiteRecovery:
+    def __init__(self, node: Node, cursors: CursorStore, mirror: CatalogMirror) -> None:
+        self._node = node
+        self._catalog = node.catalog
+        self._links = node.links
+        self._cursors = cursors
+        self._mirror = mirror
+        self._exchange_counts: dict[HubLink, int] = {}
+
+    async def maintain_registration(self) -> None:
+        node = self._node
+        await self._links.changed.wait_until(
+            lambda: node.disk.is_recovering or (self._mirror.has_caught_up and not is_registered(node))
+        )
+        if node.disk.is_recovering:
+            await self._recover()
+        elif self._catalog.settings.get(SiteRegistration, node.name):
+            await node.disk.begin_recovery("it was registered with another disk")
+        else:
+            request = RegisterSite(node.disk.generation)
+            await run_hedged(
+                lambda link: link.channel.call(request), self._mirror.rank_hubs(), REGISTRATION_HEDGE_SECONDS
+            )
+            await self._catalog.changed.wait_until(lambda: is_registered(node), REGISTRATION_HEDGE_SECONDS)
+
+    def list_awaited_hubs(self) -> list[str]:
+        return [link.name for link in self._links if not self._covers_hub(link)]
+
+    def _covers_hub(self, link: HubLink) -> bool:
+        completed = link.get_sync_after(self._exchange_counts.get(link, 0))  # A recovering hub answers no site.
+        return completed is not None and covers(self._catalog.vector.heads, completed.pending_heads)
+
+    async def _recover(self) -> None:
+        generation, links = self._node.disk.generation, list(self._links)
+        self._exchange_counts = {link: link.exchange_count for link in links}
+        await self._links.changed.wait_until(lambda: len(self.list_awaited_hubs()) <= 1 or links != list(self._links))
+        if links != list(self._links) or self._catalog.has_damaged_settings:
+            return  # A hub that left may have passed its records to hubs that were already read.
+        reports = await call_each(self._links.list_reachable(), GetSiteReport())
+        report = max(filter(None, reports.values()), key=lambda report: report.version, default=None)
+        # Every record that this site ever showed was stored on two hubs, so on at least one of those just read. That
+        # includes its registration: without one, it has handed out nothing.
+        if self._catalog.settings.get(SiteRegistration, self._node.name):
+            await self._restore_cursors(report)
+        await self._node.disk.finish_recovery(generation, report.recovery_count if report else 0)
+
+    async def _restore_cursors(self, report: SiteReport | None) -> None:
+        """Treat everything listed as handed. An outdated `committed` only causes redeliveries."""
+        presumed_handed = DotSet(self._catalog.add_positions.copy())
+        agent_names = sorted(self._cursors.by_agent.keys() | (report.committed_cursors if report else {}))
+        async with self._cursors.locks.hold(*agent_names):
+            cursors = [self._apply_report(self._cursors.get_or_create(name), report) for name in agent_names]
+            await self._cursors.save(
+                [
+                    replace(item, handed=item.handed | presumed_handed, delivered=item.committed, session=None)
+                    for item in cursors
+                ],
+                presumed_handed,
+            )
+
+    def _apply_report(self, cursor: Cursor, report: SiteReport | None) -> Cursor:
+        for agent in report.status.agents if report else ():
+            if report and agent.name == cursor.agent:
+                committed, _ = import_dot_set(self._catalog, report.committed_cursors[agent.name])
+                return replace(cursor, committed=committed, rejections=cursor.rejections | agent.rejections)
+        return cursor

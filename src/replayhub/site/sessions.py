@@ -1,0 +1,179 @@
+"""Opening, fencing, checkpoints and commits of agents (R15, R17)."""
+
+import base64
+import heapq
+from collections import defaultdict
+from dataclasses import replace
+from typing import Any
+
+from pyroaring import BitMap64
+
+from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
+from replayhub.errors import (
+    AgentFencedError,
+    ConflictError,
+    InvalidCheckpointError,
+    LimitExceededError,
+    NotFoundError,
+    UnavailableError,
+)
+from replayhub.node.base import Node
+from replayhub.site.cursors import Cursor, CursorStore, Session
+from replayhub.site.mirror import CatalogMirror
+from replayhub.transport.messages.agent import (
+    Checkpoint,
+    Commit,
+    CreateCheckpoint,
+    OpenAgent,
+    Pull,
+    RejectSegment,
+    SessionRequest,
+    Start,
+)
+from replayhub.transport.messages.base import Empty
+from replayhub.transport.service import Principal
+
+CHECKPOINT_VERSION = 1
+FENCED_SESSION_COUNT = 8
+MAX_AGENT_COUNT = 1000
+MAX_REJECTION_COUNT = 1000
+
+
+class Sessions:
+    def __init__(self, node: Node, cursors: CursorStore, mirror: CatalogMirror, network_id: str) -> None:
+        self._node = node
+        self._catalog = node.catalog
+        self._cursors = cursors
+        self._mirror = mirror
+        self._network_id = network_id
+        self._uncovered_cursors: dict[str, str] = {}
+
+    def get_session(self, request: SessionRequest[Any]) -> tuple[Cursor, Session]:
+        """Return the cursor and session of `request`, if it is from the process that owns the agent name."""
+        self._node.check_ready()
+        cursor = self._cursors.get_or_create(request.agent)
+        session = cursor.session
+        if request.session in cursor.fenced_session_ids or (session and session.id != request.session):
+            raise self._create_fenced_error(request.agent)
+        if session and isinstance(request, Pull | Commit | CreateCheckpoint):
+            if request.batch_number < max(1, session.batch_number):
+                raise ConflictError(f"batch_number is {request.batch_number}; expected {session.batch_number + 1}.")
+            if request.batch_number > session.batch_number + 1:
+                session = None
+        if session is None:
+            raise NotFoundError(f"{self._node.name} has no such session for agent {request.agent}. Open it again.")
+        return cursor, session
+
+    async def handle_open(self, _principal: Principal, request: OpenAgent) -> Checkpoint:
+        async with self._cursors.locks.hold(request.agent):
+            cursor = self._cursors.get_or_create(request.agent)
+            if cursor.session is None or cursor.session.id != request.session:  # Otherwise, this is a retry.
+                cursor = await self._open_session(cursor, request)
+                self._node.check_ready()
+                await self._cursors.save([cursor])
+            return self._export_checkpoint(cursor.agent, cursor.committed)
+
+    async def _open_session(self, cursor: Cursor, request: OpenAgent) -> Cursor:
+        fenced_ids = cursor.fenced_session_ids
+        is_taken_over = cursor.session and request.previous_session not in {None, cursor.session.id}
+        if is_taken_over or request.session in fenced_ids or request.previous_session in fenced_ids:
+            raise self._create_fenced_error(request.agent)
+        if request.checkpoint:
+            committed = await self._import_checkpoint(request.agent, request.checkpoint)
+        elif request.agent in self._cursors.by_agent:
+            committed = cursor.committed
+        else:
+            committed = await self._select_skipped(request.start)
+        if request.agent not in self._cursors.by_agent and len(self._cursors.by_agent) >= MAX_AGENT_COUNT:
+            raise LimitExceededError(f"{self._node.name} already has {MAX_AGENT_COUNT} agent names. Reuse one of them.")
+        if cursor.session:
+            fenced_ids = (cursor.session.id, *fenced_ids[: FENCED_SESSION_COUNT - 1])
+        # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
+        return replace(
+            cursor,
+            handed=cursor.handed | committed,
+            delivered=committed,
+            committed=committed,
+            session=Session(request.session),
+            fenced_session_ids=fenced_ids,
+        )
+
+    async def _select_skipped(self, start: Start) -> DotSet:
+        """Return what a new agent does not need to learn."""
+        if start == "all":
+            return DotSet()
+        if not self._mirror.has_caught_up:
+            raise UnavailableError(f"{self._node.name} must mirror the catalog before it can apply start={start!r}.")
+        skipped = self._catalog.add_positions.copy()
+        if start == "now":
+            return DotSet(skipped)
+        newest: defaultdict[str, list[tuple[float, bytes]]] = defaultdict(list)
+        async for adds in self._catalog.iterate_pages():
+            for add in adds:
+                push = heapq.heappush if len(newest[add.task]) < start else heapq.heappushpop
+                push(newest[add.task], (add.time, add.digest))
+        return DotSet(skipped - self._find_positions([digest.hex() for heap in newest.values() for _, digest in heap]))
+
+    async def handle_create_checkpoint(self, _principal: Principal, request: CreateCheckpoint) -> Checkpoint:
+        return self._export_checkpoint(request.agent, self._get_learned(request))
+
+    async def handle_commit(self, _principal: Principal, request: Commit) -> Checkpoint:
+        async with self._cursors.locks.hold(request.agent):
+            learned, cursor = self._get_learned(request), self._cursors.by_agent[request.agent]
+            if learned != cursor.committed:
+                await self._cursors.save([replace(cursor, committed=learned)])
+            return self._export_checkpoint(request.agent, learned)
+
+    def _get_learned(self, request: Commit | CreateCheckpoint) -> DotSet:
+        """R15: what this session was handed, except what the process did not receive or has not yielded."""
+        cursor, session = self.get_session(request)
+        unreceived_ids = list(session.batch) if session.batch_number == request.batch_number else []
+        unlearned = self._find_positions(request.unyielded_ids + unreceived_ids)
+        return cursor.committed | cursor.delivered.without_positions(unlearned)
+
+    async def handle_reject(self, _principal: Principal, request: RejectSegment) -> Empty:
+        async with self._cursors.locks.hold(request.agent):
+            cursor, _ = self.get_session(request)
+            rejections = cursor.rejections | {request.id: request.reason}
+            for pruned_id in self._catalog.look_up(rejections).prunes:
+                del rejections[pruned_id]
+            if len(rejections) > MAX_REJECTION_COUNT:
+                raise LimitExceededError(
+                    f"Agent {request.agent} has rejected {MAX_REJECTION_COUNT} live segments, which is the limit. "
+                    "Filter with pull(tasks=...), or have an operator prune them."
+                )
+            await self._cursors.save([replace(cursor, rejections=rejections)])
+            return Empty()
+
+    def _find_positions(self, segment_ids: list[str]) -> BitMap64:
+        return BitMap64([position for adds in self._catalog.look_up(segment_ids).adds.values() for position in adds])
+
+    def _export_checkpoint(self, agent_name: str, dot_set: DotSet) -> Checkpoint:
+        cursor = base64.b64encode(export_dot_set(self._catalog, dot_set)).decode()
+        return Checkpoint(CHECKPOINT_VERSION, self._network_id, self._node.name, agent_name, cursor)
+
+    async def _import_checkpoint(self, agent_name: str, checkpoint: Checkpoint) -> DotSet:
+        expected = Checkpoint(CHECKPOINT_VERSION, self._network_id, self._node.name, agent_name, checkpoint.cursor)
+        for key in Checkpoint.__struct_fields__:
+            if (actual_value := getattr(checkpoint, key)) != (expected_value := getattr(expected, key)):
+                raise InvalidCheckpointError(
+                    f"The checkpoint is for {key} {actual_value!r:.100}, not {expected_value!r}."
+                )
+        try:
+            data = base64.b64decode(checkpoint.cursor, validate=True)
+        except ValueError as error:
+            raise InvalidCheckpointError(f"The cursor is damaged: {error}.") from error
+        dot_set, is_covered = import_dot_set(self._catalog, data)
+        if is_covered:
+            return dot_set
+        # R14: this site once listed records that it now lacks, so its disk was rolled back.
+        if self._uncovered_cursors.get(agent_name) == checkpoint.cursor:
+            raise InvalidCheckpointError("The checkpoint covers catalog records that no hub of this network holds.")
+        self._uncovered_cursors[agent_name] = checkpoint.cursor
+        await self._node.disk.begin_recovery(f"agent {agent_name} has a checkpoint that is newer than its catalog")
+        raise UnavailableError(f"{self._node.name} must recover its catalog before it can load this checkpoint.")
+
+    def _create_fenced_error(self, agent_name: str) -> AgentFencedError:
+        return AgentFencedError(
+            f"Another process has opened agent {agent_name} at {self._node.name}. Give each process its own name."
+        )

@@ -1,0 +1,167 @@
+"""Assembles a site node from its parts, and states what agents may call."""
+
+import contextlib
+import hmac
+from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from replayhub.catalog.settings import HubMember, Role
+from replayhub.concurrency import RateLimiter, repeat_forever
+from replayhub.errors import AuthenticationError
+from replayhub.node.base import Node
+from replayhub.node.environment import Environment
+from replayhub.node.links import HubLink
+from replayhub.site import prefetch, reporter
+from replayhub.site.cursors import Cursor, CursorStore
+from replayhub.site.delivery import Deliverer
+from replayhub.site.mirror import CatalogMirror
+from replayhub.site.outbox import Outbox
+from replayhub.site.prune_feed import list_prunes
+from replayhub.site.recovery import SiteRecovery, is_registered
+from replayhub.site.sessions import Sessions
+from replayhub.site.uploader import UPLOAD_CONCURRENCY, Uploader
+from replayhub.store.volume import Chunk
+from replayhub.transport.admission import AdmissionPool
+from replayhub.transport.messages import agent, status
+from replayhub.transport.messages.base import Empty, Upload, UploadResult
+from replayhub.transport.messages.replication import ReportCorruption
+from replayhub.transport.messages.sync import Ping
+from replayhub.transport.service import Principal, Route, SegmentSource
+from replayhub.transport.tokens import hash_token
+
+AGENTS: tuple[Role, ...] = ("agent",)
+
+
+@dataclass(frozen=True)
+class SiteOptions:
+    name: str
+    network_id: str
+    initial_hubs: Sequence[HubMember]  # Later members are discovered through the catalog.
+    agent_token_hash: str
+    preferred_hub: str | None = None
+    cache_bytes: int = 50 * 10**9
+    outbox_bytes: int = 50 * 10**9
+    download_bytes_per_second: float | None = None
+    prefetch_tasks: Sequence[str] | None = None
+
+
+class Site(Node):
+    def __init__(self, environment: Environment, options: SiteOptions) -> None:
+        super().__init__(environment, options.name, options.initial_hubs)
+        self.options = options
+        self.mirror = CatalogMirror(self, options.preferred_hub)
+        self.outbox = Outbox(self, options.outbox_bytes)
+        self.uploader = Uploader(self, self.outbox)
+        self.cursors = CursorStore(self.database)
+        self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
+        self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
+        self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, self.outbox)
+        self.recovery = SiteRecovery(self, self.cursors, self.mirror)
+        self.reporter = reporter.Reporter(self, self.cursors, self.get_status)
+        self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
+        self.read_pool = AdmissionPool(
+            "downloads", environment.random, slot_count=64, client_slot_count=64, client_queue_length=256
+        )
+        if options.download_bytes_per_second:
+            self.fetcher.rate_limiter = RateLimiter(options.download_bytes_per_second)
+        self.routes = {
+            Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
+            ReportCorruption: Route(AGENTS, self._handle_corruption_report),
+            agent.OpenAgent: Route(AGENTS, self.sessions.handle_open),
+            agent.Pull: Route(AGENTS, self.deliverer.handle_pull),
+            agent.CountPending: Route(AGENTS, self.deliverer.handle_count_pending),
+            agent.CreateCheckpoint: Route(AGENTS, self.sessions.handle_create_checkpoint),
+            agent.Commit: Route(AGENTS, self.sessions.handle_commit),
+            agent.RejectSegment: Route(AGENTS, self.sessions.handle_reject),
+            agent.GetReceipts: Route(AGENTS, self.outbox.handle_get_receipts),
+            agent.Flush: Route(AGENTS, self.outbox.handle_flush),
+            agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
+            status.ListSegments: Route(AGENTS, self._handle_list_segments),
+            status.GetStatus: Route(AGENTS, self._handle_get_status, needs_readiness=False),
+        }
+
+    def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
+        return [
+            self.links.run_for_each(self.mirror.maintain_link),
+            repeat_forever(self.recovery.maintain_registration),
+            repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
+            repeat_forever(self.outbox.delete_pruned),
+            repeat_forever(self.prefetcher.queue_new_segments),
+            *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
+            *(repeat_forever(self.prefetcher.serve_demand) for _ in range(prefetch.DEMAND_CONCURRENCY)),
+            *(repeat_forever(self.prefetcher.prefetch_next) for _ in range(prefetch.PREFETCH_CONCURRENCY)),
+        ]
+
+    def authenticate(self, token: str) -> Principal:
+        if not hmac.compare_digest(hash_token(token), self.options.agent_token_hash):
+            raise AuthenticationError(f"{self.name} does not know the token. Use the agent.toml of this site.")
+        return Principal("agent", self.name)
+
+    def describe_obstacle(self) -> str | None:
+        if self.disk.is_recovering:
+            awaited_names = ", ".join(self.recovery.list_awaited_hubs()) or "none"
+            return f"is recovering, and must catch up with all hubs but one. Outstanding: {awaited_names}"
+        return None
+
+    def get_hub_state(self) -> None:
+        return None
+
+    def get_cache_capacity(self) -> int:
+        return self.options.cache_bytes
+
+    def list_sources(self, _segment_id: str, /) -> list[HubLink]:
+        return self.mirror.rank_hubs()
+
+    async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
+        principal.require_role("hub" if upload.is_replica else "agent")
+        async with self.publish_pool.admit(upload.agent):
+            return await self.outbox.enqueue(upload, chunks)
+
+    @contextlib.asynccontextmanager
+    async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
+        self.check_ready()
+        async with self.read_pool.admit(principal.name), self.open_segment_file(segment_id, may_fetch=True) as source:
+            yield source
+
+    async def _handle_corruption_report(self, _principal: Principal, request: ReportCorruption) -> Empty:
+        await self.outbox.quarantine_if_damaged(request.id)
+        await self.cache.verify_entry(request.id)
+        return Empty()
+
+    async def _handle_list_pruned(self, _principal: Principal, request: agent.ListPruned) -> agent.PrunePage:
+        return list_prunes(self.catalog, request.since)
+
+    async def _handle_list_segments(self, _principal: Principal, request: status.ListSegments) -> status.SegmentPage:
+        if request.hub:
+            return await self.links.get_link(request.hub).channel.call(request)
+        return self.list_segments(request)
+
+    async def _handle_get_status(
+        self, _principal: Principal, request: status.GetStatus
+    ) -> status.HubStatus | status.SiteStatus:
+        return await self.links.get_link(request.hub).channel.call(request) if request.hub else self.get_status()
+
+    def get_status(self) -> status.SiteStatus:
+        has_started = self.mirror.has_caught_up and is_registered(self)
+        return status.SiteStatus(
+            **self.get_common_status(),
+            state="recovering" if self.disk.is_recovering else "ready" if has_started else "starting",
+            waiting_for=self.recovery.list_awaited_hubs() if self.disk.is_recovering else [],
+            outbox_count=len(self.outbox.entries),
+            outbox_bytes=self.outbox.used_bytes,
+            oldest_queued_time=min((entry.time for entry in self.outbox.entries.values()), default=None),
+            prefetch_backlog_count=len(self.prefetcher.queue),
+            downloaded_bytes=self.fetcher.downloaded_bytes,
+            agents=[self._get_agent_status(cursor) for _, cursor in sorted(self.cursors.by_agent.items())],
+        )
+
+    def _get_agent_status(self, cursor: Cursor) -> status.AgentStatus:
+        delivered = cursor.delivered.get_scanned()
+        return status.AgentStatus(
+            name=cursor.agent,
+            backlog_count=self.catalog.add_positions.difference_cardinality(delivered),
+            uncommitted_count=delivered.difference_cardinality(cursor.committed.get_scanned()),
+            last_pull_time=cursor.last_pull_time,
+            rejections=cursor.rejections,
+        )
