@@ -1,0 +1,1 @@
+"""The Python interface for learning agents. `replayhub` exports its public names."""

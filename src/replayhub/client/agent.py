@@ -1,0 +1,165 @@
+"""`Agent`: a learner's handle on the network."""
+
+import contextlib
+import math
+import operator
+import os
+import secrets
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any, NoReturn, Self, SupportsIndex
+
+import msgspec
+
+from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, SiteConnection, validate_timeout
+from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
+from replayhub.client.pull import PullIterator
+from replayhub.client.receipts import Receipt, request_statuses
+from replayhub.client.session import ClientSession
+from replayhub.client.session_channel import SessionChannel
+from replayhub.errors import (
+    InvalidCheckpointError,
+    InvalidRequestError,
+    SegmentPrunedError,
+    UnavailableError,
+    WaitTimeoutError,
+)
+from replayhub.names import validate_name, validate_segment_id
+from replayhub.segment.encoding import encode_segment
+from replayhub.transport.messages.agent import (
+    MAX_START_COUNT,
+    Checkpoint,
+    CreateCheckpoint,
+    Flush,
+    GetReceipts,
+    RejectSegment,
+    Start,
+)
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, MAX_TEXT_LENGTH, Upload
+from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
+
+DEFAULT_PULL_TIMEOUT_SECONDS = 10.0
+
+
+def normalize_tasks(tasks: str | Iterable[str] | None) -> list[str] | None:
+    if tasks is None:
+        return None
+    return sorted({validate_name(task, "task") for task in ([tasks] if isinstance(tasks, str) else tasks)})
+
+
+class Agent:
+    """A named learner at one site. Opening a name fences any other process that has it open.
+
+    Args:
+        name: Identifies the agent's cursor at its site.
+        kit: The path of the site's `agent.toml`.
+        start: What a new name learns: "all", only what is listed from "now", or the newest N segments of each task.
+        auto_commit: Commit whenever a pull is exhausted, and on a close without an exception.
+        timeout: For how many seconds a call retries while the site node is unavailable or its outbox is full.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        kit: str | os.PathLike[str],
+        start: Start = "all",
+        *,
+        auto_commit: bool = False,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        self.name = validate_name(name, "agent")
+        if start not in ("all", "now") and not (type(start) is int and 0 <= start <= MAX_START_COUNT):
+            raise InvalidRequestError(f'start must be "all", "now" or a count up to {MAX_START_COUNT}, not {start!r}.')
+        self._connection = SiteConnection.from_kit(kit, timeout)
+        self._session = ClientSession(name, start, secrets.token_hex)
+        self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)
+        self._unflushed_ids: deque[str] = deque(maxlen=MAX_BATCH_ID_COUNT)
+        self._channel.open_session()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_details: object) -> None:
+        self._channel.is_closed |= exception_type is not None
+        self.close()
+
+    def __reduce__(self) -> NoReturn:
+        raise InvalidRequestError("An Agent cannot be pickled or copied. Give workers agent.create_reader().")
+
+    def close(self) -> None:
+        """Close the agent. This does not wait for "saved": the site goes on uploading what was published."""
+        if not self._channel.is_closed:
+            self._channel.commit_if_automatic()
+            self._channel.is_closed = True
+
+    def publish(self, arrays: Mapping[Any, Any], task: str) -> Receipt:
+        """Publish columns of equal row count, and return once they are durable in the site's outbox."""
+        self._channel.check_usable()
+        segment = encode_segment(arrays, task)
+        upload = Upload(segment.id, segment.size, self.name)
+        with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
+            self._connection.retry(lambda: self._connection.channel.put_segment(upload, segment.buffers))
+        self._unflushed_ids.append(segment.id)
+        return Receipt(self._connection, segment.id)
+
+    def flush(self, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+        """Wait until everything published under this name is saved or pruned. Raise TimeoutError otherwise."""
+        deadline = Deadline(timeout)
+        try:
+            while queued_count := self._connection.call(Flush(self.name, deadline.poll_seconds), deadline):
+                if not deadline.remaining_seconds:
+                    raise WaitTimeoutError(f"{queued_count} segments were not saved within {timeout:g} s.")
+            # An outbox is also empty after the loss of its disk.
+            segment_ids = [self._unflushed_ids.popleft() for _ in range(len(self._unflushed_ids))]
+            request_statuses(self._connection, GetReceipts(segment_ids), deadline)
+        except UnavailableError as error:
+            raise WaitTimeoutError(f"The site did not confirm the flush within {timeout:g} s. {error}") from error
+
+    def pull(
+        self,
+        limit: int | None = None,
+        tasks: str | Iterable[str] | None = None,
+        timeout: float = DEFAULT_PULL_TIMEOUT_SECONDS,
+    ) -> PullIterator:
+        """Iterate over the listed segments that this agent has not learned from, except its own.
+
+        The iteration ends after `limit` segments, after those listed at its start, or after `timeout` seconds without
+        progress. Starting another pull ends this one; nothing is lost.
+        """
+        if limit is not None and (not isinstance(limit, SupportsIndex) or limit < 0):
+            raise InvalidRequestError(f"limit must be None or a non-negative integer, not {limit!r}.")
+        max_count = math.inf if limit is None else operator.index(limit)
+        return PullIterator(self._channel, max_count, normalize_tasks(tasks), validate_timeout(timeout))
+
+    def commit(self) -> None:
+        """Mark everything that was yielded as learned, durably."""
+        self._channel.commit()
+
+    def reject(self, segment_id: str, reason: str) -> None:
+        """Never deliver this segment to this agent again, even after a crash or a load."""
+        segment_id, reason = validate_segment_id(segment_id), str(reason)[:MAX_TEXT_LENGTH] or "not given"
+        self._channel.call(lambda: RejectSegment(self.name, self._session.id, segment_id, reason))
+        self._session.unyielded.pop(segment_id, None)
+
+    def state_dict(self) -> dict[str, Any]:
+        """Return a small, JSON-safe cursor that covers everything committed or yielded."""
+        return msgspec.structs.asdict(self._channel.call(lambda: self._session.describe_progress(CreateCheckpoint)))
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        """Return to a cursor. Whatever was handed since it was taken comes again, with `redelivered` set."""
+        try:
+            checkpoint = msgspec.convert(state, Checkpoint)
+        except msgspec.ValidationError as error:
+            raise InvalidCheckpointError(f"state is not the result of Agent.state_dict(): {error}.") from error
+        self._channel.open_session()
+        self._session.pull_number += 1
+        self._session.begin_reopen(checkpoint)
+        self._channel.open_session()
+
+    def list_available(self, tasks: str | Iterable[str] | None = None) -> Iterator[SegmentEntry]:
+        """Iterate over every live segment that the site lists, learned or not."""
+        return iterate_segments(self._connection.call, ListSegments(SegmentFilter(tasks=normalize_tasks(tasks))))
+
+    def list_pruned(self, since: str | None = None) -> PrunedSegments:
+        """Return the segments pruned after `since`, which is the `position` of an earlier result."""
+        return list_pruned(self._connection, since)

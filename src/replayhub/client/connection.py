@@ -1,0 +1,73 @@
+"""An agent's connection to its site node, which retries while the node restarts."""
+
+import math
+import os
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TypeVar
+
+from replayhub.errors import ConfigurationError, InvalidRequestError, UnavailableError
+from replayhub.transport.blocking import BlockingChannel
+from replayhub.transport.kit import load_kit
+from replayhub.transport.messages.base import R, Request
+
+T = TypeVar("T")
+
+DEFAULT_TIMEOUT_SECONDS = 60.0
+MAX_POLL_SECONDS = 5.0
+FIRST_RETRY_SECONDS = 0.05
+MAX_RETRY_SECONDS = 0.5
+
+
+class Deadline:
+    def __init__(self, timeout_seconds: float) -> None:
+        self._end_time = time.monotonic() + validate_timeout(timeout_seconds)
+
+    @property
+    def remaining_seconds(self) -> float:
+        return max(0.0, self._end_time - time.monotonic())
+
+    @property
+    def poll_seconds(self) -> float:
+        """How long the site may hold the next request."""
+        return min(self.remaining_seconds, MAX_POLL_SECONDS)
+
+
+def validate_timeout(timeout: object) -> float:
+    if not isinstance(timeout, int | float) or math.isnan(timeout) or timeout < 0:
+        raise InvalidRequestError(f"timeout must be a non-negative number of seconds, not {timeout!r}.")
+    return float(timeout)
+
+
+@dataclass(frozen=True)
+class SiteConnection:
+    channel: BlockingChannel
+    timeout_seconds: float
+
+    @classmethod
+    def from_kit(cls, kit_path: str | os.PathLike[str], timeout_seconds: float) -> "SiteConnection":
+        kit = load_kit(kit_path)
+        if kit.role != "agent":
+            raise ConfigurationError(f"{kit_path} is an operator's kit. Use the agent.toml of a site.")
+        return cls(BlockingChannel(kit, next(iter(kit.urls.values()))), validate_timeout(timeout_seconds))
+
+    def call(self, request: Request[R], deadline: Deadline | None = None) -> R:
+        deadline = deadline or Deadline(self.timeout_seconds)
+        response_seconds = getattr(request, "wait_seconds", 0.0) + MAX_RETRY_SECONDS * 2
+        return self.retry(
+            lambda: self.channel.call(request, max(response_seconds, deadline.remaining_seconds)), deadline
+        )
+
+    def retry(self, attempt: Callable[[], T], deadline: Deadline | None = None) -> T:
+        """Repeat an idempotent `attempt` while the site is unavailable. At the deadline, raise its last error."""
+        deadline = deadline or Deadline(self.timeout_seconds)
+        delay_seconds = FIRST_RETRY_SECONDS
+        while True:
+            try:
+                return attempt()
+            except UnavailableError as error:
+                if not deadline.remaining_seconds:
+                    raise
+                time.sleep(min(deadline.remaining_seconds, max(delay_seconds, error.retry_after_seconds)))
+                delay_seconds = min(MAX_RETRY_SECONDS, 2 * delay_seconds)

@@ -1,0 +1,90 @@
+"""The iterator that `Agent.pull` returns."""
+
+import time
+from collections.abc import Iterator
+from typing import Self
+
+from replayhub.client.connection import MAX_RETRY_SECONDS, Deadline
+from replayhub.client.segments import Segment, read_segment
+from replayhub.client.session_channel import SessionChannel
+from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
+from replayhub.transport.messages.agent import CountPending, Delivery
+
+MIN_READ_TIMEOUT_SECONDS = 2.0
+
+
+class PullIterator(Iterator[Segment]):
+    """Yields unlearned segments. Once it is exhausted, `pending_count` is the number that were not obtainable."""
+
+    def __init__(self, channel: SessionChannel, limit: float, tasks: list[str] | None, timeout_seconds: float) -> None:
+        self.pending_count = 0
+        self._channel = channel
+        self._session = channel.session
+        self._remaining_count = limit
+        self._tasks = tasks
+        self._timeout_seconds = timeout_seconds
+        self._session.pull_number += 1
+        self._pull_number = self._session.pull_number
+        self._segments = self._generate_segments()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Segment:
+        if self._session.pull_number != self._pull_number:
+            raise StopIteration  # A later pull has taken over what this one has not yielded.
+        self._channel.check_usable()
+        return next(self._segments)
+
+    def _generate_segments(self) -> Iterator[Segment]:
+        deadline, is_finished, has_requested = Deadline(self._timeout_seconds), False, False
+        while self._remaining_count:
+            has_yielded = False
+            for segment in self._open_deliveries():
+                yield segment
+                deadline, has_yielded = Deadline(self._timeout_seconds), True
+            unreadable_count = len(self._list_deliveries())
+            if not self._remaining_count or (is_finished and not unreadable_count):
+                break
+            if has_requested and not has_yielded and not deadline.remaining_seconds:
+                undelivered_count = self._channel.call(lambda: CountPending(self._session.agent_name, self._session.id))
+                self.pending_count = unreadable_count + undelivered_count
+                break
+            if unreadable_count and not has_yielded:
+                time.sleep(min(MAX_RETRY_SECONDS, deadline.remaining_seconds))
+            is_finished, has_requested = self._request_batch(deadline), True
+        self._channel.commit_if_automatic()
+
+    def _request_batch(self, deadline: Deadline) -> bool:
+        """Add the next batch to the unyielded deliveries, and return whether the site has no more."""
+        if self._session.is_full:
+            return False
+        batch = self._channel.call(
+            lambda: self._session.create_pull(self._remaining_count, self._tasks, deadline.poll_seconds)
+        )
+        self._session.receive_batch(batch)
+        return batch.is_finished
+
+    def _list_deliveries(self) -> list[Delivery]:
+        deliveries = self._session.unyielded.values()
+        return [delivery for delivery in deliveries if self._tasks is None or delivery.segment.task in self._tasks]
+
+    def _open_deliveries(self) -> Iterator[Segment]:
+        """Yield the readable deliveries. Each is opened only in its turn, so one pruned meanwhile is dropped."""
+        unyielded = self._session.unyielded
+        read_timeout_seconds = max(self._timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
+        for delivery in self._list_deliveries():
+            if not self._remaining_count or delivery.segment.id not in unyielded:
+                continue
+            try:
+                data = read_segment(self._channel.connection.channel, delivery, read_timeout_seconds)
+            except SegmentPrunedError:
+                del unyielded[delivery.segment.id]
+            except UnreachableError:
+                return
+            except (UnavailableError, NotFoundError):
+                continue  # R17: it stays unyielded, so no commit covers it.
+            else:
+                del unyielded[delivery.segment.id]
+                self._remaining_count -= 1
+                yield Segment(delivery.segment, data, redelivered=delivery.redelivered)

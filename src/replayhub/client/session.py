@@ -1,0 +1,59 @@
+"""An agent process's half of the delivery protocol (R14, R15), free of I/O."""
+
+from collections.abc import Callable
+from typing import TypeVar
+
+from replayhub.transport.messages.agent import (
+    MAX_PULL_BATCH_SIZE,
+    Checkpoint,
+    Commit,
+    CreateCheckpoint,
+    Delivery,
+    OpenAgent,
+    Pull,
+    PullBatch,
+    Start,
+)
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
+
+ProgressRequest = TypeVar("ProgressRequest", Commit, CreateCheckpoint)
+
+
+class ClientSession:
+    def __init__(self, agent_name: str, start: Start, create_id: Callable[[], str]) -> None:
+        self.agent_name = agent_name
+        self.id = create_id()
+        # An open whose outcome is unknown must be repeated before any other request.
+        self.pending_open: OpenAgent | None = OpenAgent(agent_name, self.id, start)
+        self.committed: Checkpoint | None = None
+        self.unyielded: dict[str, Delivery] = {}  # Handed to this process, and kept for its next pull.
+        self.pull_number = 0
+        self._batch_number = 1
+        self._create_id = create_id
+
+    def begin_reopen(self, checkpoint: Checkpoint | None) -> None:
+        """Replace this session by one that starts from `checkpoint`, unless another process has taken over."""
+        self.pending_open = OpenAgent(
+            self.agent_name, self._create_id(), checkpoint=checkpoint, previous_session=self.id
+        )
+
+    def complete_open(self, request: OpenAgent, committed: Checkpoint) -> None:
+        self.id, self.committed, self.pending_open = request.session, committed, None
+        self.unyielded.clear()
+        self._batch_number = 1
+
+    @property
+    def is_full(self) -> bool:
+        """Whether a commit could not name one more unyielded delivery."""
+        return len(self.unyielded) >= MAX_BATCH_ID_COUNT
+
+    def create_pull(self, limit: float, tasks: list[str] | None, wait_seconds: float) -> Pull:
+        batch_size = int(min(limit, MAX_PULL_BATCH_SIZE, MAX_BATCH_ID_COUNT - len(self.unyielded)))
+        return Pull(self.agent_name, self.id, self._batch_number, self.pull_number, batch_size, tasks, wait_seconds)
+
+    def receive_batch(self, batch: PullBatch) -> None:
+        self.unyielded.update((delivery.segment.id, delivery) for delivery in batch.deliveries)
+        self._batch_number = batch.next_batch_number
+
+    def describe_progress(self, request_type: type[ProgressRequest]) -> ProgressRequest:
+        return request_type(self.agent_name, self.id, self._batch_number, list(self.unyielded))

@@ -1,0 +1,51 @@
+"""Sends the requests of a `ClientSession`, and reopens the session if the site has lost it."""
+
+import os
+from collections.abc import Callable
+
+from replayhub.client.connection import SiteConnection
+from replayhub.client.session import ClientSession
+from replayhub.errors import InvalidRequestError, NotFoundError
+from replayhub.transport.messages.agent import Commit, SessionRequest
+from replayhub.transport.messages.base import R
+
+
+class SessionChannel:
+    def __init__(self, connection: SiteConnection, session: ClientSession, *, auto_commit: bool) -> None:
+        self.connection = connection
+        self.session = session
+        self.is_closed = False
+        self._auto_commit = auto_commit
+        self._process_id = os.getpid()
+
+    def check_usable(self) -> None:
+        if self.is_closed:
+            raise InvalidRequestError(f"Agent {self.session.agent_name} is closed.")
+        if self._process_id != os.getpid():
+            raise InvalidRequestError("An Agent cannot be used after a fork. Give workers agent.create_reader().")
+
+    def open_session(self) -> None:
+        self.check_usable()
+        if request := self.session.pending_open:
+            try:
+                self.session.complete_open(request, self.connection.call(request))
+            except InvalidRequestError:
+                self.session.pending_open = None  # The site refused it, so the previous session still applies.
+                raise
+
+    def call(self, create_request: Callable[[], SessionRequest[R]]) -> R:
+        self.open_session()
+        try:
+            return self.connection.call(create_request())
+        except NotFoundError:
+            # The site was rebuilt. This process knows its latest commit better than the mirror on the hubs does.
+            self.session.begin_reopen(self.session.committed)
+        self.open_session()
+        return self.connection.call(create_request())
+
+    def commit(self) -> None:
+        self.session.committed = self.call(lambda: self.session.describe_progress(Commit))
+
+    def commit_if_automatic(self) -> None:
+        if self._auto_commit:
+            self.commit()

@@ -1,0 +1,1 @@
+"""Turns configuration files into running nodes: provisioning, certificates and processes."""

@@ -1,0 +1,96 @@
+"""The files of a node's directory."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+from urllib.parse import urlsplit
+
+import msgspec
+
+from replayhub.catalog.settings import AnySetting
+from replayhub.config_files import Duration, Rate, Size, read_text
+from replayhub.errors import ConfigurationError
+from replayhub.names import Name
+
+PARENT_PIPE_VARIABLE = "REPLAYHUB_STOP_ON_STDIN_CLOSE"
+"""Set by a supervisor that holds the node's standard input, so that the node does not outlive it."""
+
+
+class HubConfig(msgspec.Struct, kw_only=True):
+    """`hub.toml`. None selects the default in `HubOptions`."""
+
+    listen: str
+    storage_cap: Size | None = None
+    repair_delay: Duration | None = None
+    cache_size: Size | None = None
+    scrub_rate: Rate | None = None
+    scrub_interval: Duration | None = None
+
+
+class SiteConfig(msgspec.Struct, kw_only=True):
+    """`site.toml`. None selects the default in `SiteOptions`."""
+
+    listen: str
+    preferred_hub: Name | None = None
+    cache_size: Size | None = None
+    outbox_size: Size | None = None
+    download_rate_limit: Rate | None = None
+    prefetch_tasks: list[Name] | None = None
+    proxy_url: str | None = None
+    ca_bundle: str | None = None
+
+
+class NodeIdentity(msgspec.Struct, kw_only=True):
+    """`node.json`, which provisioning writes and nobody edits."""
+
+    version: Literal[1] = 1
+    network_id: str
+    name: Name
+    settings: list[AnySetting]  # What the node knows of the network before its first sync.
+    agent_token_hash: str = ""
+
+
+@dataclass(frozen=True)
+class NodeDirectory:
+    path: Path
+
+    @property
+    def identity_path(self) -> Path:
+        return self.path / "node.json"
+
+    @property
+    def token_path(self) -> Path:
+        return self.path / "token"
+
+    @property
+    def ca_path(self) -> Path:
+        return self.path / "ca.pem"
+
+    @property
+    def certificate_path(self) -> Path:
+        return self.path / "tls.pem"
+
+    @property
+    def key_path(self) -> Path:
+        return self.path / "tls.key"
+
+    @property
+    def data_path(self) -> Path:
+        return self.path / "data"
+
+    def load_identity(self) -> NodeIdentity:
+        try:
+            return msgspec.json.decode(read_text(self.identity_path), type=NodeIdentity)
+        except msgspec.DecodeError as error:
+            raise ConfigurationError(f"{self.identity_path} is damaged: {error}. Restore it from a copy.") from error
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Return the host and port of "HOST:PORT" or "[IPV6]:PORT"."""
+    try:
+        parts = urlsplit(f"//{address}")
+        if parts.hostname and parts.port and parts.netloc == address:
+            return parts.hostname, parts.port
+    except ValueError:
+        pass
+    raise ConfigurationError(f"Invalid address {address!r}: expected HOST:PORT, as in 0.0.0.0:7400.")

@@ -1,0 +1,66 @@
+"""The list of nodes from which a network is provisioned."""
+
+from collections import Counter
+from typing import Annotated
+
+import msgspec
+
+from replayhub.config_files import Size
+from replayhub.deployment.config import parse_address
+from replayhub.errors import ConfigurationError
+from replayhub.names import Name
+
+DEFAULT_BASE_PORT = 7400
+MIN_HUB_COUNT = 2
+
+Address = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._:\[\]-]+\Z")]
+
+
+class NodeEntry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    name: Name
+    address: Address  # HOST:PORT, as others reach the node: sites and peers for a hub, agents for a site.
+    listen: Address | None = None
+
+    @property
+    def url(self) -> str:
+        return f"https://{self.address}"
+
+    def get_listen_address(self) -> str:
+        host, port = parse_address(self.address)
+        is_loopback = host in {"localhost", "::1"} or host.startswith("127.")
+        return self.listen or (self.address if is_loopback else f"{'[::]' if ':' in host else '0.0.0.0'}:{port}")
+
+
+class HubEntry(NodeEntry, kw_only=True):
+    capacity: Size | None = None  # Its weight in placement, unless it has a `storage_cap`.
+
+
+class SiteEntry(NodeEntry, kw_only=True):
+    preferred_hub: Name | None = None
+
+
+class Inventory(msgspec.Struct):
+    hubs: list[HubEntry]
+    sites: list[SiteEntry] = []
+
+    def validate_nodes(self) -> None:
+        if len(self.hubs) < MIN_HUB_COUNT:
+            raise ConfigurationError(f"A network needs at least {MIN_HUB_COUNT} hubs, one for each copy of a segment.")
+        nodes = [*self.hubs, *self.sites]
+        for node in nodes:
+            parse_address(node.get_listen_address())
+        for value, count in Counter([node.name for node in nodes] + [hub.address for hub in self.hubs]).items():
+            if count > 1:
+                raise ConfigurationError(f"The inventory uses {value!r} for {count} nodes. Make it unique.")
+        for site in self.sites:
+            if site.preferred_hub not in {None, *(hub.name for hub in self.hubs)}:
+                raise ConfigurationError(f"The preferred_hub of {site.name}, {site.preferred_hub}, is not listed.")
+
+
+def create_local_inventory(hub_count: int, site_count: int, base_port: int = DEFAULT_BASE_PORT) -> Inventory:
+    """Place `hub-1`... and then `site-1`... on consecutive loopback ports."""
+    addresses = (f"127.0.0.1:{base_port + index}" for index in range(hub_count + site_count))
+    return Inventory(
+        hubs=[HubEntry(name=f"hub-{index + 1}", address=next(addresses)) for index in range(hub_count)],
+        sites=[SiteEntry(name=f"site-{index + 1}", address=next(addresses)) for index in range(site_count)],
+    )

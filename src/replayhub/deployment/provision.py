@@ -1,0 +1,124 @@
+"""Writes the credentials and configuration of a network, one self-contained directory for each node."""
+
+import secrets
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import tomli_w
+
+from replayhub.catalog.settings import AnySetting, Credential, HubMember, Role
+from replayhub.config_files import write_private_file
+from replayhub.deployment.certificates import KeyPair, create_authority, issue_server_certificate
+from replayhub.deployment.config import NodeDirectory, NodeIdentity, parse_address
+from replayhub.deployment.inventory import HubEntry, Inventory, NodeEntry, SiteEntry
+from replayhub.errors import ConfigurationError
+from replayhub.store.data_directory import initialize_data_directory
+from replayhub.transport.kit import Kit
+from replayhub.transport.tokens import create_token, hash_token
+
+OPERATOR_NAME = "admin"
+ADMIN_KIT_NAME = "admin.toml"
+AUTHORITY_KEY_NAME = "ca.key"
+
+
+@dataclass(frozen=True)
+class Network:
+    """What a new node is told of its network."""
+
+    id: str
+    ca_certificate: str
+    settings: Sequence[AnySetting]
+
+
+def provision_network(directory: Path, inventory: Inventory) -> None:
+    inventory.validate_nodes()
+    roles: dict[str, Role] = {hub.name: "hub" for hub in inventory.hubs}
+    roles.update((site.name, "site") for site in inventory.sites)
+    if reserved_names := roles.keys() & {OPERATOR_NAME, ADMIN_KIT_NAME, AUTHORITY_KEY_NAME}:
+        raise ConfigurationError(f"The node name {min(reserved_names)!r} is reserved. Choose another one.")
+    for name in (ADMIN_KIT_NAME, AUTHORITY_KEY_NAME, *roles):
+        check_absent(directory / name)
+    roles[OPERATOR_NAME] = "operator"
+    tokens = {name: create_token() for name in roles}
+    members = [
+        HubMember(name=hub.name, url=hub.url, capacity_bytes=hub.capacity and int(hub.capacity))
+        for hub in inventory.hubs
+    ]
+    credentials = [Credential(name=name, role=roles[name], token_hashes=(hash_token(tokens[name]),)) for name in roles]
+    network_id = secrets.token_hex(8)
+    authority = create_authority(f"replayhub network {network_id}")
+    network = Network(network_id, authority.certificate_pem, [*members, *credentials])
+
+    directory.mkdir(parents=True, exist_ok=True)
+    write_private_file(directory / AUTHORITY_KEY_NAME, authority.key_pem)
+    kit = Kit(
+        version=1,
+        role="operator",
+        network_id=network_id,
+        token=tokens[OPERATOR_NAME],
+        ca_certificate=authority.certificate_pem,
+        urls={member.name: member.url for member in members},
+    )
+    write_kit(directory / ADMIN_KIT_NAME, kit)
+    for hub in inventory.hubs:
+        write_hub_directory(directory / hub.name, network, hub, tokens[hub.name], authority)
+    for index, site in enumerate(inventory.sites):
+        entry = msgspec.structs.replace(site, preferred_hub=site.preferred_hub or members[index % len(members)].name)
+        write_site_directory(directory / site.name, network, entry, tokens[site.name])
+    for node in (*inventory.hubs, *inventory.sites):
+        initialize_data_directory(NodeDirectory(directory / node.name).data_path)
+
+
+def check_absent(path: Path) -> None:
+    if path.exists():
+        raise ConfigurationError(f"{path} already exists, and credentials are never overwritten. Use a new directory.")
+
+
+def write_kit(path: Path, kit: Kit) -> None:
+    fields = {key: value for key, value in msgspec.structs.asdict(kit).items() if key != "memory_map"}
+    write_private_file(path, "# This file holds a secret token.\n" + tomli_w.dumps(fields, multiline_strings=True))
+
+
+def write_hub_directory(path: Path, network: Network, hub: HubEntry, token: str, authority: KeyPair) -> None:
+    identity = NodeIdentity(network_id=network.id, name=hub.name, settings=list(network.settings))
+    _write_credentials(path, identity, token, network.ca_certificate, _issue_certificate(authority, hub))
+    write_private_file(path / "hub.toml", tomli_w.dumps({"listen": hub.get_listen_address()}))
+
+
+def write_site_directory(path: Path, network: Network, site: SiteEntry, token: str) -> None:
+    # Only this site's agents trust this authority, so the site's certificate cannot be used to pose as a hub.
+    authority = create_authority(f"replayhub site {secrets.token_hex(8)}")
+    kit = Kit(
+        version=1,
+        role="agent",
+        network_id=network.id,
+        token=create_token(),
+        ca_certificate=authority.certificate_pem,
+        urls={site.name: site.url},
+    )
+    identity = NodeIdentity(
+        network_id=network.id,
+        name=site.name,
+        settings=[setting for setting in network.settings if isinstance(setting, HubMember)],
+        agent_token_hash=hash_token(kit.token),
+    )
+    _write_credentials(path, identity, token, network.ca_certificate, _issue_certificate(authority, site))
+    write_kit(path / "agent.toml", kit)
+    config = {"listen": site.get_listen_address(), "preferred_hub": site.preferred_hub}
+    write_private_file(path / "site.toml", tomli_w.dumps({key: value for key, value in config.items() if value}))
+
+
+def _issue_certificate(authority: KeyPair, node: NodeEntry) -> KeyPair:
+    return issue_server_certificate(authority, node.name, [parse_address(node.address)[0], "localhost", "127.0.0.1"])
+
+
+def _write_credentials(path: Path, identity: NodeIdentity, token: str, ca_certificate: str, server: KeyPair) -> None:
+    directory = NodeDirectory(path)
+    path.mkdir(parents=True)
+    write_private_file(directory.identity_path, msgspec.json.format(msgspec.json.encode(identity).decode()))
+    write_private_file(directory.token_path, token)
+    write_private_file(directory.ca_path, ca_certificate)
+    write_private_file(directory.certificate_path, server.certificate_pem)
+    write_private_file(directory.key_path, server.key_pem)

@@ -1,0 +1,154 @@
+"""Runs one node in this process, on real disks, sockets and clocks."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import os
+import random
+import resource
+import signal
+import sys
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import uvloop
+from pyreqwest.client import Client
+
+from replayhub.catalog.database import Database, DatabaseDamagedError
+from replayhub.catalog.settings import HubMember
+from replayhub.concurrency import run_in_thread
+from replayhub.config_files import load_toml, read_text
+from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, SiteConfig, parse_address
+from replayhub.errors import ConfigurationError
+from replayhub.hub.hub import Hub, HubOptions
+from replayhub.node.environment import Environment
+from replayhub.site.site import Site, SiteOptions
+from replayhub.store.data_directory import DataDirectory
+from replayhub.store.disk import DiskVolume
+from replayhub.transport.application import Application
+from replayhub.transport.client import HttpsChannel, create_client
+from replayhub.transport.server import Endpoint
+
+logger = logging.getLogger(__name__)
+
+DISK_THREAD_COUNT = 64
+MAX_HUB_TLS_THREAD_COUNT = 8
+SITE_TLS_THREAD_COUNT = 2
+
+NodeFactory = Callable[[Environment], Awaitable[Hub | Site]]
+
+
+def serve_hub(
+    config_path: Path, *, listen: str | None = None, rebuild: bool = False, allow_shrink: bool = False
+) -> None:
+    """Run a hub until SIGINT or SIGTERM."""
+    config, directory = load_toml(config_path, HubConfig), NodeDirectory(config_path.parent)
+    identity = directory.load_identity()
+    overrides = _drop_unset(
+        storage_cap=config.storage_cap and int(config.storage_cap),
+        repair_delay_seconds=config.repair_delay,
+        cache_bytes=config.cache_size,
+        scrub_bytes_per_second=config.scrub_rate,
+        scrub_interval_seconds=config.scrub_interval,
+    )
+
+    async def create_hub(environment: Environment) -> Hub:
+        hub = Hub(environment, HubOptions(identity.name, identity.settings, allow_shrink=allow_shrink, **overrides))
+        await hub.retention.check_configured_cap()
+        return hub
+
+    process = _NodeProcess(directory, create_client(read_text(directory.ca_path)), rebuild=rebuild)
+    process.run(create_hub, listen or config.listen, min(len(os.sched_getaffinity(0)), MAX_HUB_TLS_THREAD_COUNT))
+
+
+def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = False) -> None:
+    """Run a site node until SIGINT or SIGTERM."""
+    config, directory = load_toml(config_path, SiteConfig), NodeDirectory(config_path.parent)
+    identity = directory.load_identity()
+    hubs = [setting for setting in identity.settings if isinstance(setting, HubMember)]
+    overrides = _drop_unset(
+        preferred_hub=config.preferred_hub,
+        cache_bytes=config.cache_size,
+        outbox_bytes=config.outbox_size,
+        download_bytes_per_second=config.download_rate_limit,
+        prefetch_tasks=config.prefetch_tasks,
+    )
+    options = SiteOptions(identity.name, identity.network_id, hubs, identity.agent_token_hash, **overrides)
+
+    async def create_site(environment: Environment) -> Site:
+        return Site(environment, options)
+
+    trusted_pem = read_text(directory.ca_path) + (
+        read_text(directory.path / config.ca_bundle) if config.ca_bundle else ""
+    )
+    try:
+        client = create_client(trusted_pem, config.proxy_url)
+    except ValueError as error:
+        raise ConfigurationError(f"{config_path}: proxy_url must be a URL, and ca_bundle a PEM file.") from error
+    _NodeProcess(directory, client, rebuild=rebuild).run(create_site, listen or config.listen, SITE_TLS_THREAD_COUNT)
+
+
+def _drop_unset(**options: object) -> dict[str, Any]:
+    return {key: value for key, value in options.items() if value is not None}
+
+
+class _NodeProcess:
+    def __init__(self, directory: NodeDirectory, client: Client, *, rebuild: bool) -> None:
+        self._directory = directory
+        self._client = client
+        self._token = read_text(directory.token_path).strip()
+        self._data = DataDirectory(directory.data_path, rebuild=rebuild)
+
+    def run(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
+        _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        with contextlib.closing(self._data):
+            uvloop.run(self._serve_until_signal(create_node, listen, thread_count))
+
+    async def _serve_until_signal(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
+        loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
+        loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            loop.add_signal_handler(signal_number, stop_requested.set)
+
+        def handle_parent_exit() -> None:
+            loop.remove_reader(sys.stdin)
+            stop_requested.set()
+
+        if os.environ.get(PARENT_PIPE_VARIABLE):
+            loop.add_reader(sys.stdin, handle_parent_exit)
+        endpoint = Endpoint(*parse_address(listen), self._directory.certificate_path, self._directory.key_path)
+        while not stop_requested.is_set():
+            try:
+                with self._open_environment() as environment:
+                    node = await create_node(environment)
+                    async with node.run(), endpoint.serve(Application(node), thread_count):
+                        logger.info("%s is listening on %s.", node.name, listen)
+                        gc.freeze()  # Full collections would otherwise traverse every imported module.
+                        await stop_requested.wait()
+            except* DatabaseDamagedError as group:
+                path = self._data.set_database_aside()
+                logger.error("The catalog is damaged (%s). It was moved to %s.", group.exceptions[0], path)
+
+    @contextlib.contextmanager
+    def _open_environment(self) -> Iterator[Environment]:
+        data = self._data
+        durable_volume = DiskVolume(data.path / "segments", is_durable=True)
+        cache_volume = DiskVolume(data.path / "cache", is_durable=False)
+        data.allocate_reserve()
+        database = Database(data.database_path, run_in_thread, data.record_commit, data.release_reserve)
+        with contextlib.closing(database):
+            yield Environment(
+                database=database,
+                durable_volume=durable_volume,
+                cache_volume=cache_volume,
+                is_disk_stale=data.is_stale(database.commit_count),
+                run_blocking=run_in_thread,
+                create_channel=lambda url: HttpsChannel(self._client, url, self._token),
+                get_wall_time=time.time,
+                random=random.SystemRandom(),
+            )
