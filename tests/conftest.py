@@ -1,0 +1,30 @@
+import contextlib
+
+import pytest
+
+from tests.harness import Network
+
+
+@pytest.fixture
+def create_network(tmp_path):
+    """Return a function that takes the arguments of `Network`, except `directory`, and starts no node."""
+    networks = []
+    with contextlib.ExitStack() as stack:
+
+        def create_network(*arguments, **options):
+            networks.append(stack.enter_context(Network(tmp_path / f"network-{len(networks)}", *arguments, **options)))
+            return networks[-1]
+
+        yield create_network
+
+
+@pytest.fixture
+def start_network(create_network):
+    """Like `create_network`, and the function returns once every node is ready."""
+
+    def start_network(*arguments, **options):
+        network = create_network(*arguments, **options)
+        network.start_nodes()
+        return network
+
+    return start_network

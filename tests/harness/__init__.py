@@ -1,0 +1,8 @@
+"""Runs real networks for tests. The `start_network` fixture is the entry point."""
+
+from tests.harness.commands import run_cli
+from tests.harness.network import Network
+from tests.harness.segments import create_arrays, publish_saved, pull_segments
+from tests.harness.waiting import wait_until
+
+__all__ = ["Network", "create_arrays", "publish_saved", "pull_segments", "run_cli", "wait_until"]

@@ -1,0 +1,100 @@
+"""A provisioned network of real processes on loopback."""
+
+import contextlib
+import itertools
+
+import replayhub
+from replayhub.deployment.inventory import create_local_inventory
+from replayhub.deployment.local_network import LocalNetwork, reserve_ports
+from replayhub.deployment.provision import ADMIN_KIT_NAME, provision_network
+from tests.harness.commands import run_cli
+from tests.harness.node import Node
+from tests.harness.proxy import FaultProxy
+from tests.harness.waiting import wait_until
+
+
+class Network(LocalNetwork):
+    """Provisions `hub-1`... and `site-1`...; `start_nodes` starts them. `site-N` prefers `hub-N`.
+
+    `hub_config` and `site_config` are TOML keys for every node of that role. Link faults need `use_proxy`.
+    On exit, a traceback in any node's log raises AssertionError.
+    """
+
+    def __init__(self, directory, hub_count=3, site_count=2, *, hub_config=None, site_config=None, use_proxy=False):
+        self._resources = contextlib.ExitStack()
+        self._agents = contextlib.ExitStack()
+        base_port, reservation = reserve_ports()
+        self._resources.enter_context(reservation)
+        self._spare_ports = itertools.count(base_port + hub_count + site_count)
+        self._configs = {"hub": hub_config or {}, "site": site_config or {}}
+        self.proxy = self._resources.enter_context(contextlib.closing(FaultProxy())) if use_proxy else None
+        self.admin_kit = directory / ADMIN_KIT_NAME
+        provision_network(directory, create_local_inventory(hub_count, site_count, base_port))
+        super().__init__(directory)
+        for node in list(self.nodes.values()):
+            self.register_node(node.config_path)
+
+    def __exit__(self, *details):
+        with self._resources:
+            self._resources.callback(super().__exit__, *details)
+            self._agents.close()
+        logs = {name: node.log_path.read_text() for name, node in self.nodes.items() if node.log_path.exists()}
+        for name, log in logs.items():
+            print(f"--- {name} ---\n{log[-3000:]}")
+        for name, log in logs.items():
+            assert "Traceback" not in log, f"{name} logged a traceback:\n{log[log.index('Traceback') :][:6000]}"
+
+    @property
+    def hubs(self):
+        return [node for node in self.nodes.values() if node.role == "hub"]
+
+    @property
+    def sites(self):
+        return [node for node in self.nodes.values() if node.role == "site"]
+
+    def allocate_address(self):
+        return f"127.0.0.1:{next(self._spare_ports)}"
+
+    def register_node(self, config_path):
+        """Manage a node whose directory is in this network's directory, such as one that `hub add` wrote."""
+        node = self.nodes[config_path.parent.name] = Node(config_path)
+        node.update_config(**self._configs[node.role])
+        if self.proxy:
+            self.proxy.node_names_by_address[node.channel.url.removeprefix("https://")] = node.name
+            url = self.proxy.get_url(node.name)
+            node.environment |= {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
+        return node
+
+    def get_agent_kit(self, site_name="site-1"):
+        return self.directory / site_name / "agent.toml"
+
+    def open_agent(self, name, site_name="site-1", **options):
+        """Return an Agent that is closed with the network."""
+        options.setdefault("kit", self.get_agent_kit(site_name))
+        return self._agents.enter_context(replayhub.Agent(name, **options))
+
+    def run_admin_cli(self, *arguments, **options):
+        return run_cli(*arguments, "--kit", self.admin_kit, **options)
+
+    def wait_until_listed(self, expected_ids, nodes=None):
+        """Wait until each of `nodes`, by default every running node, lists exactly `expected_ids`."""
+        for node in nodes or [node for node in self.nodes.values() if node.is_running]:
+            wait_until(lambda node=node: node.list_segment_ids() == sorted(expected_ids))
+
+    def partition_nodes(self, first_nodes, second_nodes=None, *, one_way=False, silent=False):
+        """Cut `first_nodes` off from `second_nodes`, by default from all others.
+
+        With `one_way`, only `first_nodes` cannot dial. With `silent`, connections stall instead of failing.
+        """
+        second_nodes = second_nodes or [node for node in self.nodes.values() if node not in first_nodes]
+        for pair in itertools.product(first_nodes, second_nodes):
+            for client, server in [pair] if one_way else [pair, pair[::-1]]:
+                self.proxy.configure_link(client.name, server.name, "stalled" if silent else "cut")
+
+    def throttle_links(self, clients, servers, bytes_per_second):
+        for client, server in itertools.product(clients, servers):
+            self.proxy.configure_link(client.name, server.name, bytes_per_second=bytes_per_second)
+
+    def heal_links(self):
+        for client_name, server_name in list(self.proxy.links):
+            self.proxy.configure_link(client_name, server_name)

@@ -1,0 +1,83 @@
+"""One node of a test network, with the faults of its process, disk and clock."""
+
+import shutil
+import signal
+import tempfile
+import tomllib
+from pathlib import Path
+
+import tomli_w
+
+from replayhub.deployment.local_network import LocalNode
+from replayhub.transport.messages.status import GetStatus, ListSegments
+
+CLOCK_SKEW_DIRECTORY = Path(__file__).with_name("clock_skew")
+
+
+class Node(LocalNode):
+    def __init__(self, config_path):
+        super().__init__(config_path)
+        self.data_path = self.directory / "data"
+        self.channel = self.create_channel()
+        self.environment = {}  # Applies from the next start.
+
+    def start(self, *options, environment=None):
+        super().start(*options, environment={**self.environment, **(environment or {})})
+
+    def request_stop(self):
+        if self.is_running:
+            self.resume()
+        super().request_stop()
+
+    def restart(self, *options):
+        """Kill the process if it runs, start it, and wait until it is ready."""
+        self.kill()
+        self.start(*options)
+        self.wait_until_ready()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def update_config(self, **values):
+        self.config_path.write_text(tomli_w.dumps(tomllib.loads(self.config_path.read_text()) | values))
+
+    def set_clock_offset(self, offset_seconds):
+        """Shift the node's wall clock from its next start."""
+        self.environment |= {"PYTHONPATH": str(CLOCK_SKEW_DIRECTORY), "CLOCK_OFFSET_SECONDS": str(offset_seconds)}
+
+    def wipe_data(self):
+        """Kill the node and delete its state. Its next start needs `--rebuild`."""
+        self.kill()
+        shutil.rmtree(self.data_path)
+
+    def back_up_data(self):
+        """Return a crash-consistent copy of the node's state. A running node is killed for it, and restarted."""
+        was_running = self.is_running
+        self.kill()
+        backup_path = Path(tempfile.mkdtemp(prefix="backup-", dir=self.directory)) / "data"
+        shutil.copytree(self.data_path, backup_path)
+        if was_running:
+            self.restart()
+        return backup_path
+
+    def restore_data(self, backup_path):
+        """Kill the node and replace its state with the backup."""
+        self.wipe_data()
+        shutil.copytree(backup_path, self.data_path)
+
+    def get_status(self):
+        return self.channel.call(GetStatus())
+
+    def list_segment_ids(self):
+        """Return the sorted live catalog, duplicates included."""
+        pages = [self.channel.call(ListSegments())]
+        while pages[-1].next_page_token:
+            pages.append(self.channel.call(ListSegments(page_token=pages[-1].next_page_token)))
+        return sorted(entry.id for page in pages for entry in page.segments)
+
+    def find_segment_files(self, segment_id, volume="*"):
+        """`volume` is "segments" for replicas and the outbox, or "cache"."""
+        return list(self.data_path.glob(f"{volume}/**/*{segment_id}*"))

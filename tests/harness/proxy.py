@@ -1,0 +1,101 @@
+"""A CONNECT proxy on loopback that cuts, stalls or throttles the connections from one node to another."""
+
+import asyncio
+import contextlib
+import functools
+import threading
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+CHUNK_BYTES = 64 * 1024
+STALL_POLL_SECONDS = 0.02
+
+
+@dataclass
+class Link:
+    """The connections that one node dials to another."""
+
+    state: str = "open"  # "cut" resets connections. "stalled" keeps them open and forwards nothing.
+    bytes_per_second: float | None = None  # For each connection and direction.
+    forwarded_bytes: int = 0
+    transports: set = field(default_factory=set)
+
+
+class FaultProxy:
+    """Each client node gets its own port, which identifies it. Only `node_names_by_address` can be dialled."""
+
+    def __init__(self):
+        self.node_names_by_address = {}
+        self.links = defaultdict(Link)  # By (client name, server name).
+        self._servers = {}
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+
+    def get_url(self, client_name):
+        if client_name not in self._servers:
+            handler = functools.partial(self._handle_connection, client_name)
+            self._servers[client_name] = self._run_coroutine(asyncio.start_server(handler, "127.0.0.1", 0))
+        return f"http://127.0.0.1:{self._servers[client_name].sockets[0].getsockname()[1]}"
+
+    def configure_link(self, client_name, server_name, state="open", bytes_per_second=None):
+        async def apply_configuration():
+            link = self.links[client_name, server_name]
+            link.state, link.bytes_per_second = state, bytes_per_second
+            if state == "cut":
+                for transport in link.transports:
+                    transport.abort()
+
+        self._run_coroutine(apply_configuration())
+
+    def close(self):
+        async def close_connections():
+            for server in self._servers.values():
+                server.close()
+            while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
+
+        self._run_coroutine(close_connections())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def _run_coroutine(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    async def _handle_connection(self, client_name, client_reader, client_writer):
+        with contextlib.suppress(OSError, EOFError, asyncio.CancelledError), contextlib.ExitStack() as stack:
+            stack.callback(client_writer.close)
+            address = (await client_reader.readuntil(b"\r\n\r\n")).split()[1].decode()
+            link = self.links[client_name, self.node_names_by_address[address]]
+            await _wait_until_open(link)
+            server_reader, server_writer = await asyncio.open_connection(*address.split(":"))
+            stack.callback(server_writer.close)
+            for transport in (client_writer.transport, server_writer.transport):
+                link.transports.add(transport)
+                stack.callback(link.transports.discard, transport)
+            client_writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+            await asyncio.gather(
+                _forward_bytes(link, client_reader, server_writer), _forward_bytes(link, server_reader, client_writer)
+            )
+
+
+async def _wait_until_open(link):
+    while link.state == "stalled":
+        await asyncio.sleep(STALL_POLL_SECONDS)
+    if link.state == "cut":
+        raise ConnectionResetError
+
+
+async def _forward_bytes(link, reader, writer):
+    with contextlib.suppress(OSError), contextlib.closing(writer):
+        while chunk := await reader.read(CHUNK_BYTES):
+            if link.bytes_per_second:
+                await asyncio.sleep(len(chunk) / link.bytes_per_second)
+            await _wait_until_open(link)
+            link.forwarded_bytes += len(chunk)
+            writer.write(chunk)
+            await writer.drain()
+        await _wait_until_open(link)  # A stalled link does not deliver the end of the stream either.

@@ -1,0 +1,29 @@
+"""Creates, publishes and pulls segments through the public client."""
+
+import itertools
+
+import numpy as np
+
+from tests.harness.waiting import TIMEOUT_SECONDS, wait_until
+
+_seeds = itertools.count()
+
+
+def create_arrays(size_bytes=1000):
+    """Return incompressible arrays that differ on every call."""
+    return {"observation": np.frombuffer(np.random.default_rng(next(_seeds)).bytes(size_bytes), dtype=np.uint8)}
+
+
+def publish_saved(agent, count=1, task="liver", size_bytes=1000):
+    """Publish `count` new segments, wait until they are saved, and return their IDs."""
+    receipts = [agent.publish(create_arrays(size_bytes), task=task) for _ in range(count)]
+    for receipt in receipts:
+        receipt.wait(timeout=TIMEOUT_SECONDS)
+    return [receipt.segment_id for receipt in receipts]
+
+
+def pull_segments(agent, count, **pull_options):
+    """Pull until at least `count` segments were yielded, and return all of them. Does not commit."""
+    segments = []
+    wait_until(lambda: segments.extend(agent.pull(**pull_options)) or len(segments) >= count)
+    return segments
