@@ -44,7 +44,7 @@ class QLearner:
         return np.asarray(values.argmax(axis=1))
 
     def fit_transitions(self, tasks: Array, columns: Mapping[str, Array]) -> None:
-        """Take one gradient step for every BATCH_SIZE rows. The network at the time of the call is the target network."""
+        """Take one gradient step for every BATCH_SIZE rows. The target network is fixed for the whole call."""
         _, next_values = self._run_network(encode_inputs(tasks, columns["next_observation"]))
         targets = columns["reward"] + DISCOUNT * next_values.max(axis=1) * ~columns["terminated"]
         inputs = encode_inputs(tasks, columns["observation"])
