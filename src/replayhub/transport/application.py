@@ -115,14 +115,12 @@ class Exchange:
         if self._writer:
             self._writer.abort()
             return
-        response = ErrorResponse(type(error).__name__, str(error))
         headers = []
         if isinstance(error, UnavailableError):
-            response.retry_after_seconds = error.retry_after_seconds
             headers.append(("retry-after", str(max(1, math.ceil(error.retry_after_seconds)))))
         elif isinstance(error, AuthenticationError):
             headers.append(("www-authenticate", "Bearer"))
-        self.send_message(response, error.http_status, headers)
+        self.send_message(ErrorResponse.from_exception(error), error.http_status, headers)
 
     def start_stream(self, status: int, headers: Headers) -> None:
         self._writer = self._protocol.writer(status, headers)

@@ -54,6 +54,11 @@ class ErrorResponse(msgspec.Struct):
     message: str
     retry_after_seconds: float = 0.0
 
+    @classmethod
+    def from_exception(cls, error: errors.ReplayHubError) -> "ErrorResponse":
+        public_type = next(base for base in type(error).__mro__ if base.__module__ == errors.__name__)
+        return cls(public_type.__name__, str(error), getattr(error, "retry_after_seconds", 0.0))
+
     def create_exception(self) -> errors.ReplayHubError:
         error_type = getattr(errors, self.error, None)
         if not isinstance(error_type, type) or not issubclass(error_type, errors.ReplayHubError):

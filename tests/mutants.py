@@ -1,0 +1,125 @@
+"""Deliberate violations of the rules. Each is applied to a copy of the package, to show that the checks can fail."""
+
+import os
+import shutil
+from pathlib import Path
+from typing import NamedTuple
+
+import replayhub
+
+PACKAGE_DIRECTORY = Path(replayhub.__file__).parent
+
+
+class Mutant(NamedTuple):
+    description: str
+    path: str
+    original: str
+    replacement: str
+
+
+MUTANTS = {
+    "R1": Mutant(
+        "A hub derives its origin from its name",
+        "hub/author.py",
+        "environment.random.getrandbits(ORIGIN_BITS)",
+        "int.from_bytes(check_writable.__self__.name.encode()[-6:])",
+    ),
+    "R2": Mutant(
+        "A record takes effect without a second hub",
+        "hub/author.py",
+        "        # R2: a dot is in effect",
+        "        await self._catalog.confirm(dict([dot]))\n        # R2: a dot is in effect",
+    ),
+    "R4": Mutant(
+        'A hub answers "saved" without the second copy',
+        "hub/upload.py",
+        ", self._forward(incoming, upload, peers))",
+        ")",
+    ),
+    "R5": Mutant(
+        "A hub deletes files that its database does not know",
+        "hub/replicas.py",
+        "await self.index.insert_held(Upload(item, status.size) for item, status in statuses.items() if status)",
+        "self._volume.delete_files(statuses)",
+    ),
+    "R6": Mutant(
+        "A hub vouches for a replica without hashing it",
+        "hub/replicas.py",
+        " if await self.verify_replica(item)]",
+        "]",
+    ),
+    "R7": Mutant(
+        "Receivers do not compare the hash",
+        "segment/verifier.py",
+        "(actual_id := self._hasher.hexdigest()) != self._segment_id",
+        "actual_id := None",
+    ),
+    "R8": Mutant(
+        "An add that arrives after its prune is listed",
+        "catalog/catalog.py",
+        "if segment_id in known.prunes:",
+        "if False:",
+    ),
+    "R9": Mutant(
+        "A sender puts adds and gaps before prunes",
+        "catalog/delta.py",
+        "return sorted(lagging, key=get_kind)",
+        "return sorted(lagging, key=get_kind)[-1:]",
+    ),
+    "R10": Mutant(
+        "A hub counts and prunes segments whose home it is not",
+        "hub/home_index.py",
+        " if self._hub_name in placement.select_homes(add.id)]",
+        "]",
+    ),
+    "R12": Mutant(
+        "A hub recovers from a majority instead of from every member",
+        "hub/readiness.py",
+        "lambda: not self.list_awaited_hubs() or",
+        "lambda: 2 * len(self.list_awaited_hubs()) <= len(disks) or",
+    ),
+    "R13": Mutant(
+        "A leaving hub does not wait for its replicas to move",
+        "hub/membership.py",
+        "self._replicas.index.list_groups()",
+        "[]",
+    ),
+    "R14": Mutant(
+        "A batch is handed over before it is durable",
+        "site/delivery.py",
+        "await self._cursors.save([",
+        "self._cursors.by_agent[cursor.agent], = ([",
+    ),
+    "R15": Mutant(
+        "A commit covers segments that were not yielded",
+        "site/sessions.py",
+        "request.unyielded_ids + unreceived_ids",
+        "[]",
+    ),
+    "R16": Mutant(
+        "A rebuilt site does not treat the catalog as handed",
+        "site/recovery.py",
+        "DotSet(self._catalog.add_positions.copy())",
+        "DotSet()",
+    ),
+    "R17": Mutant(
+        "A segment whose download fails is skipped",
+        "site/pull_scan.py",
+        "self._deferred.update(",
+        "self.skipped.update(",
+    ),
+}
+
+
+def apply_mutant(mutant, source):
+    if mutant.original not in source:
+        raise ValueError(f"{mutant.path} no longer contains {mutant.original!r}. Update the mutant.")
+    return source.replace(mutant.original, mutant.replacement)
+
+
+def create_mutant_environment(rule, directory):
+    """Copy the package into `directory` with `rule` violated, and return the variables that make Python import it."""
+    mutant = MUTANTS[rule]
+    path = shutil.copytree(PACKAGE_DIRECTORY, directory / "replayhub") / mutant.path
+    path.write_text(apply_mutant(mutant, path.read_text()))
+    return {**os.environ, "PYTHONPATH": os.pathsep.join([str(directory), os.environ.get("PYTHONPATH", "")])}

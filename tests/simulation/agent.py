@@ -1,0 +1,154 @@
+"""An agent that publishes, pulls, checkpoints and crashes at random, on the production `ClientSession`."""
+
+import asyncio
+import contextlib
+
+import numpy as np
+
+from replayhub.client.session import ClientSession
+from replayhub.errors import AgentFencedError, NotFoundError, SegmentPrunedError, UnavailableError
+from replayhub.segment.encoding import encode_segment
+from replayhub.transport.messages.agent import Commit, CreateCheckpoint
+from replayhub.transport.messages.base import Upload
+from tests.simulation.network import SimulatedChannel
+
+AGENT_TOKEN = "agent-token"
+TASKS = ["common", "common", "common", "second", "rare"]
+
+
+async def yield_once(data):
+    yield data
+
+
+class SimulatedAgent:
+    def __init__(self, world, site, name):
+        self.site = site
+        self.name = name
+        self.learned_ids = set()  # What the model holds. It is saved and restored together with the cursor.
+        self.published_ids = set()
+        self.queued_ids = {}  # For each acknowledged publication, the site's `disk_loss_count` before it.
+        self._world = world
+        self._oracle = world.oracle
+        self._generator = world.generator
+        self._channel = SimulatedChannel(world, world.client_process, AGENT_TOKEN, site.name)
+        self._session = self._create_session()
+        self._received_ids = set()
+        self._checkpoints = []
+        self._repeatable_ids = set()  # Learned but not committed when the site lost its disk.
+        self._uncommitted_ids = set()
+
+    def _create_session(self):
+        return ClientSession(self.name, "all", lambda: f"{self._generator.getrandbits(64):x}")
+
+    async def run_workload(self):
+        actions = [self.publish_segment] * 5 + [self.pull_some] * 5 + [self.save_checkpoint] * 2 + [self.restart]
+        while self._world.is_under_load:
+            await asyncio.sleep(self._generator.expovariate(2))
+            with contextlib.suppress(UnavailableError, NotFoundError, SegmentPrunedError):
+                await self._generator.choice(actions)()
+
+    async def publish_segment(self):
+        generator, payloads = self._generator, self._oracle.payloads
+        if payloads and generator.random() < 0.2:
+            segment_id = generator.choice(list(payloads)[-generator.choice([1, 100]) :])
+        else:
+            rows = np.frombuffer(generator.randbytes(generator.randrange(500, 1300)), np.uint8)
+            segment = encode_segment({"rows": rows}, generator.choice(TASKS))
+            segment_id, payloads[segment.id] = segment.id, b"".join(segment.buffers)
+        self.published_ids.add(segment_id)
+        loss_count, data = self.site.disk_loss_count, payloads[segment_id]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(3):
+                await self._channel.put_segment(Upload(segment_id, len(data), self.name), yield_once(data))
+            self.queued_ids[segment_id] = loss_count
+
+    async def pull_some(self):
+        tasks = self._generator.choice([None, None, ["common"], ["rare", "second"]])
+        await self.pull_segments(tasks, self._generator.choice([1, 3, 100]), abandon_probability=0.1)
+
+    async def pull_segments(self, tasks=None, batch_size=100, abandon_probability=0.0):
+        """Return whether the pull delivered everything."""
+        session = self._session
+        session.pull_number += 1
+        while True:
+            batch = await self._call(lambda: session.create_pull(batch_size, tasks, wait_seconds=0.5))
+            for delivery in batch.deliveries:
+                self._check_delivery(delivery)
+            session.receive_batch(batch)
+            for delivery in list(session.unyielded.values()):
+                if self._generator.random() < abandon_probability:
+                    return False
+                with contextlib.suppress(SegmentPrunedError):
+                    self._learn_segment(delivery.segment.id, await self._read_segment(delivery))
+                del session.unyielded[delivery.segment.id]
+            if batch.is_finished or not batch.deliveries:
+                self._world.counts["R17: segments pending"] += not batch.is_finished
+                return batch.is_finished
+
+    def _check_delivery(self, delivery):
+        segment_id = delivery.segment.id
+        self._world.counts["R15: redelivered" if delivery.redelivered else "R14: handed as unseen"] += 1
+        is_repeat = segment_id in self._received_ids
+        self._oracle.require(delivery.redelivered or not is_repeat, f"P3: {self.name} got {segment_id} twice as unseen")
+        self._received_ids.add(segment_id)
+
+    async def _read_segment(self, delivery):
+        inode = self.site.disk.cache.names.get(delivery.path)
+        if inode and inode.modified_ns == delivery.modified_ns:
+            return inode.data
+        async with self._channel.get_segment(delivery.segment.id) as download:
+            return b"".join([chunk async for chunk in download.chunks])
+
+    def _learn_segment(self, segment_id, data):
+        self._oracle.require(data == self._oracle.payloads[segment_id], f"P4: {self.name} got corrupt bytes")
+        is_repeat = segment_id in self.learned_ids - self._repeatable_ids
+        self._oracle.require(not is_repeat, f"R15: {self.name} learned {segment_id} twice")
+        self.learned_ids.add(segment_id)
+        self._uncommitted_ids.add(segment_id)
+
+    async def save_checkpoint(self):
+        checkpoint = await self._call(lambda: self._session.describe_progress(CreateCheckpoint))
+        self._checkpoints.append((checkpoint, set(self.learned_ids), set(self._repeatable_ids)))
+        if self._generator.random() < 0.7:
+            await self._commit()
+
+    async def _commit(self):
+        self._session.committed = await self._call(lambda: self._session.describe_progress(Commit))
+        self._uncommitted_ids.clear()
+
+    async def restart(self):
+        """Start a new process from one of the latest checkpoints, and check that the old process is fenced."""
+        if not self._checkpoints:
+            return
+        await self._retry_open()
+        old_session, self._session, loss_count = self._session, self._create_session(), self.site.disk_loss_count
+        await self._retry_open()
+        try:
+            await self._channel.call(old_session.create_pull(1, None, 0.0), 2.0)
+            self._oracle.require(loss_count != self.site.disk_loss_count, f"R17: two processes use {self.name}")
+        except (AgentFencedError, NotFoundError, UnavailableError) as error:
+            self._world.counts["R17: process fenced"] += isinstance(error, AgentFencedError)
+        checkpoint, learned_ids, repeatable_ids = self._generator.choice(self._checkpoints[-3:])
+        self.learned_ids, self._repeatable_ids, self._uncommitted_ids = set(learned_ids), set(repeatable_ids), set()
+        self._session.begin_reopen(checkpoint)
+
+    async def _retry_open(self):
+        while self._session.pending_open:
+            try:
+                await self._open_session()
+            except UnavailableError:
+                await asyncio.sleep(0.5)
+
+    async def _open_session(self):
+        if request := self._session.pending_open:
+            self._session.complete_open(request, await self._channel.call(request, 2.0))
+
+    async def _call(self, create_request):
+        await self._open_session()
+        try:
+            return await self._channel.call(create_request(), 2.0)
+        except NotFoundError:
+            self._oracle.require(self.site.disk_loss_count, f"R14: the session of {self.name} was not durable")
+            self._repeatable_ids |= self._uncommitted_ids
+            self._session.begin_reopen(self._session.committed)
+            raise

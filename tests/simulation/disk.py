@@ -1,0 +1,142 @@
+"""A disk that forgets what was not synced, and that can be full or fail an fsync."""
+
+import itertools
+from dataclasses import dataclass, field
+
+from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.store.volume import FileStatus
+
+FREE_BYTES = 10**12
+
+_modification_times = itertools.count()
+
+
+@dataclass(eq=False)
+class Inode:
+    data: bytes = b""
+    is_synced: bool = False
+    has_failed_sync: bool = False  # As on Linux, later fsyncs then succeed without writing the lost pages.
+    modified_ns: int = field(default_factory=lambda: next(_modification_times))
+
+
+@dataclass
+class Directory:
+    names: dict = field(default_factory=dict)
+    synced_names: dict = field(default_factory=dict)
+
+    def lose_power(self, generator):
+        for name in sorted(self.names.keys() | self.synced_names.keys()):
+            inode = generator.choice([self.names, self.synced_names]).get(name)
+            self.names.pop(name, None)
+            if inode:
+                is_intact = inode.is_synced or generator.random() < 0.3
+                self.names[name] = Inode(inode.data if is_intact else bytes(len(inode.data)), is_synced=True)
+        self.synced_names = dict(self.names)
+
+    def holds_durably(self, name, data):
+        inodes = self.names.get(name), self.synced_names.get(name)
+        return all(inode and inode.is_synced and inode.data == data for inode in inodes)
+
+    def copy(self):
+        names = {name: Inode(inode.data, is_synced=True) for name, inode in self.names.items()}
+        return Directory(names, dict(names))
+
+
+@dataclass
+class Disk:
+    durable: Directory = field(default_factory=Directory)
+    cache: Directory = field(default_factory=Directory)
+    is_stale: bool = False
+    is_full: bool = False
+    sync_failure_probability: float = 0.0
+
+
+class SimulatedFile:
+    def __init__(self, volume, inode):
+        self._volume = volume
+        self._inode = inode
+
+    @property
+    def size(self):
+        return len(self._inode.data)
+
+    def read(self, offset, length):
+        return self._inode.data[offset : offset + length]
+
+    read_cached = read
+
+    def close(self):
+        pass
+
+    def append(self, chunks):
+        if self._volume.disk.is_full:
+            raise StorageFullError("The simulated disk is full.")
+        self._inode.data += b"".join(chunks)
+
+    def sync(self):
+        self._volume.sync_inode(self._inode)
+
+    def publish(self, segment_id):
+        self._volume.directory.names[segment_id] = self._inode
+
+
+class SimulatedVolume:
+    def __init__(self, disk, directory, generator, report_removal=lambda _segment_id, _inode, _operation: None):
+        self.disk = disk
+        self.directory = directory
+        self._generator = generator
+        self._report_removal = report_removal
+
+    def create_temporary_file(self):
+        return SimulatedFile(self, Inode())
+
+    def open_file(self, segment_id):
+        inode = self.directory.names.get(segment_id)
+        return inode and SimulatedFile(self, inode)
+
+    def get_status(self, segment_id):
+        inode = self.directory.names.get(segment_id)
+        return inode and FileStatus(len(inode.data), inode.modified_ns)
+
+    def get_path(self, segment_id):
+        return segment_id
+
+    def get_free_bytes(self):
+        return 0 if self.disk.is_full else FREE_BYTES
+
+    def list_ids(self, shard):
+        return sorted(name for name in self.directory.names if name[:2] == shard)
+
+    def sync_inode(self, inode):
+        if not inode.is_synced and self._generator.random() < self.disk.sync_failure_probability:
+            inode.has_failed_sync = True
+            raise UnavailableError("A simulated fsync failed.")
+        inode.is_synced = not inode.has_failed_sync
+
+    def sync_file(self, segment_id):
+        if segment_id not in self.directory.names:
+            raise UnavailableError("No such file.")
+        self.sync_inode(self.directory.names[segment_id])
+
+    def sync_names(self, segment_ids):
+        for segment_id in segment_ids:
+            self.directory.synced_names.pop(segment_id, None)
+            if inode := self.directory.names.get(segment_id):
+                self.directory.synced_names[segment_id] = inode
+
+    def move_file(self, segment_id, destination):
+        if inode := self._remove_file(segment_id, "move"):
+            destination.directory.names[segment_id] = inode
+        return inode is not None
+
+    def delete_files(self, segment_ids):
+        for segment_id in segment_ids:
+            self._remove_file(segment_id, "delete")
+
+    def quarantine_file(self, segment_id):
+        self._remove_file(segment_id, "quarantine")
+
+    def _remove_file(self, segment_id, operation):
+        if inode := self.directory.names.pop(segment_id, None):
+            self._report_removal(segment_id, inode, operation)
+        return inode

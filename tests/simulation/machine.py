@@ -1,0 +1,137 @@
+"""A machine: one disk, and the successive processes of the node that runs on it.
+
+The catalog is a real SQLite database, and SQLite is trusted to commit atomically. A crash can fall before or after any
+commit, and a commit can fail.
+"""
+
+import asyncio
+import contextlib
+import functools
+import random
+
+import apsw
+
+from replayhub.catalog.database import Database, DatabaseDamagedError
+from replayhub.concurrency import defer_cancellation
+from replayhub.node.environment import Environment
+from tests.simulation.disk import Disk, SimulatedVolume
+from tests.simulation.loop import Process
+from tests.simulation.network import SimulatedChannel
+
+
+class Machine:
+    def __init__(self, world, name, create_node):
+        self.name = name
+        self.is_hub = name.startswith("hub")
+        self.disk = Disk()
+        self.disk_loss_count = 0
+        self.clock_offset = 0.0
+        self.backup = None
+        self.process = None
+        self.node = None  # Set while the node accepts requests.
+        self._world = world
+        self._create_node = create_node
+        self._database = None
+        self._database_path = world.directory / f"{name}.db"
+        self._inspection_connection = None
+
+    def start(self):
+        if self.process is None and self.name in self._world.machines:
+            self.process = Process(self._world.loop, self.name)
+            self.process.start_task(self._run_node(self.process))
+
+    def crash(self, *, loses_power=False):
+        if self.process:
+            self.process.kill()
+        for connection in filter(None, [self._database, self._inspection_connection]):
+            connection.close()
+        self.process = self.node = self._database = self._inspection_connection = None
+        if loses_power:
+            self.disk.durable.lose_power(self._world.generator)
+            self.disk.cache.lose_power(self._world.generator)
+
+    def take_backup(self):
+        self.query("SELECT 1")
+        self.backup = self.disk.durable.copy(), self.disk.cache.copy(), self._inspection_connection.serialize("main")
+
+    def replace_disk(self, backup=None):
+        """Install an empty disk, or one restored from `backup`."""
+        self.crash()
+        self.disk_loss_count += 1
+        for path in self._world.directory.glob(f"{self.name}.db*"):
+            path.unlink()
+        self.disk = Disk(is_stale=True)
+        if backup:
+            durable, cache, database_bytes = backup
+            self.disk = Disk(durable.copy(), cache.copy(), is_stale=True)
+            self._database_path.write_bytes(database_bytes or b"")
+
+    def query(self, sql, *parameters):
+        """Run `sql` on the committed state of the catalog, whether or not the node is running."""
+        self._inspection_connection = self._inspection_connection or apsw.Connection(str(self._database_path))
+        with contextlib.suppress(apsw.SQLError, apsw.BusyError):  # A new disk has no tables.
+            return self._inspection_connection.execute(sql, parameters).fetchall()
+        return []
+
+    async def _run_node(self, process):
+        try:
+            node = self._create_node(self._create_environment(process))
+            self._world.oracle.attach_node(self, node)
+            async with node.run():
+                self.node = node
+                await asyncio.Event().wait()
+        except* apsw.IOError:
+            process.check_alive()
+            self.crash()
+            self._world.schedule(0.5, self.start)
+        except* DatabaseDamagedError:
+            process.check_alive()
+            self.replace_disk((self.disk.durable, self.disk.cache, b""))
+            self._world.schedule(0, self.start)
+
+    def _create_environment(self, process):
+        world, disk = self._world, self.disk
+        generator = random.Random(world.generator.random())
+
+        async def run_blocking(function):
+            process.check_alive()
+            future = world.loop.create_future()
+
+            def run_function():
+                try:
+                    process.check_alive()
+                    future.set_result(function())
+                except asyncio.CancelledError:
+                    future.cancel()
+                except Exception as error:
+                    future.set_exception(error)
+
+            is_slow = generator.random() < world.network.fault_probability
+            world.loop.call_later(generator.expovariate(10 if is_slow else 1000), run_function)
+            return await defer_cancellation(future)
+
+        async def run_database_sync(function):
+            if disk.is_full and self.node and generator.random() < 0.3:
+                raise apsw.FullError("The simulated disk is full.")
+            if generator.random() < disk.sync_failure_probability / 10:
+                if generator.random() < 0.5:
+                    await run_blocking(function)
+                raise apsw.IOError("A simulated fsync failed.")
+            return await run_blocking(function)
+
+        def record_commit(_commit_count):
+            disk.is_stale = False
+
+        disk.durable.synced_names = dict(disk.durable.names)  # DiskVolume syncs its directories when it opens.
+        self._database = Database(self._database_path, run_database_sync, record_commit)
+        report_removal = functools.partial(world.oracle.observe_removal, self)
+        return Environment(
+            database=self._database,
+            durable_volume=SimulatedVolume(disk, disk.durable, generator, report_removal),
+            cache_volume=SimulatedVolume(disk, disk.cache, generator),
+            is_disk_stale=disk.is_stale,
+            run_blocking=run_blocking,
+            create_channel=functools.partial(SimulatedChannel, world, process, self.name),
+            get_wall_time=lambda: 1.8e9 + world.loop.time() + self.clock_offset,
+            random=generator,
+        )

@@ -1,0 +1,159 @@
+"""Checks the safety promises from outside, with a view of every disk and message."""
+
+from collections import defaultdict
+
+from replayhub.catalog.records import Kind, Prune, decode_add, get_kind
+from replayhub.catalog.view import CatalogDamagedError
+from replayhub.hub.capacity import compute_home_limits
+from replayhub.hub.placement import Placement
+from replayhub.transport.messages.sync import Sync
+
+
+class ViolationError(AssertionError):
+    pass
+
+
+def list_live_adds(node):
+    adds, position = {}, 0
+    while position is not None:
+        page, position = node.catalog.list_page(position)
+        for add in page:
+            if adds.setdefault(add.id, add) is not add:
+                raise ViolationError(f"P1: {node.name} lists {add.id} twice")
+    return adds
+
+
+class Oracle:
+    def __init__(self, world):
+        self.payloads = {}
+        self.saved_ids = set()
+        self.pruned_ids = set()  # In effect on some node.
+        # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
+        self.has_unrepaired_loss = False
+        self._world = world
+        self._bodies = {}
+        self._add_dots = defaultdict(set)
+        self._effective_heads = defaultdict(int)  # The highest sequence that was ever in effect anywhere.
+        self._shown_ids = defaultdict(set)
+        self._shown_pruned_ids = defaultdict(set)
+
+    def require(self, condition, message):
+        if not condition:
+            self._world.loop.fail(ViolationError(f"{message} (at {self._world.loop.time():.3f} s)"))
+
+    @property
+    def required_copy_count(self):
+        return 1 if self.has_unrepaired_loss else 2
+
+    def count_copies(self, segment_id):
+        return sum(hub.disk.durable.holds_durably(segment_id, self.payloads[segment_id]) for hub in self._world.hubs)
+
+    def count_record_copies(self, stream, sequence):
+        sql = "SELECT 1 FROM streams WHERE id = ? AND stored_head >= ?"
+        return sum(len(hub.query(sql, stream, sequence)) for hub in self._world.hubs)
+
+    def get_lowest_copy_count(self):
+        """Return the fewest copies that any listed segment or any record in effect has."""
+        live_ids = (self.saved_ids | self._add_dots.keys()) - self.pruned_ids
+        record_counts = [self.count_record_copies(*dot) for dot in self._effective_heads.items()]
+        return min([*map(self.count_copies, live_ids), *record_counts], default=2)
+
+    def attach_node(self, machine, node):
+        checked_state = None
+
+        def check_step():
+            nonlocal checked_state
+            if checked_state != (state := (node.database.commit_count, node.is_ready)):
+                checked_state = state
+                self._check_catalog(node)
+
+        def record_prunes(transaction, segment_ids):
+            transaction.on_commit(lambda: self.pruned_ids.update(segment_ids))
+
+        async def append_records(stream, records, append=node.catalog.append):
+            if isinstance(records[0], Prune) and records[0].actor == node.name:
+                self._check_cap_prune(node, records[0])
+            return await append(stream, records)
+
+        machine.process.after_step = check_step
+        node.catalog.prune_listeners.append(record_prunes)
+        node.catalog.append = append_records
+        if node.disk.is_recovering:
+            self._world.counts["R12: hub recovers" if machine.is_hub else "R16: site recovers"] += 1
+        elif machine.is_hub:
+            self._world.counts["R11: hub starts"] += 1
+
+    def _check_catalog(self, node):
+        heads = node.catalog.vector.heads
+        for stream, head in heads.items():
+            if head > self._effective_heads[stream]:
+                self._world.counts["R1: new stream"] += self._effective_heads[stream] == 0
+                self._world.counts["R2: record takes effect"] += 1
+                self._effective_heads[stream] = head
+                copy_count = self.count_record_copies(stream, head)
+                self.require(copy_count >= self.required_copy_count, f"R2: {node.name} applied a record on one hub")
+        if not node.is_ready:
+            return
+        try:
+            live_ids = list_live_adds(node).keys()
+            pruned_ids = node.catalog.look_up(sorted(self.pruned_ids)).prunes.keys()
+        except CatalogDamagedError:
+            return  # It refuses clients in the same way.
+        covered_ids = {key for key, dots in self._add_dots.items() if any(heads.get(s, 0) >= n for s, n in dots)}
+        self._shown_ids[node.name] |= live_ids
+        self._shown_pruned_ids[node.name] |= pruned_ids
+        self.require(not self._shown_pruned_ids[node.name] & live_ids, f"P5: {node.name} lists a pruned segment")
+        self.require(self._shown_pruned_ids[node.name] <= pruned_ids, f"P5: {node.name} forgot a prune")
+        self.require(self._shown_ids[node.name] <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")
+        self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
+
+    def _check_cap_prune(self, node, prune):
+        self._world.counts["R10: cap prune"] += 1
+        placement = Placement.from_settings(node.catalog.settings)
+        sizes = {key: add.size for key, add in list_live_adds(node).items() if node.name in placement.select_homes(key)}
+        excess_bytes = sum(sizes.values()) - compute_home_limits(node.catalog.settings)[node.name]
+        pruned_sizes = [sizes.get(segment_id, 0) for segment_id in prune.ids]
+        self.require(all(pruned_sizes), f"R10: {node.name} prunes a segment whose home it is not")
+        self.require(sum(pruned_sizes) - max(pruned_sizes) < excess_bytes, f"R10: {node.name} prunes beyond its excess")
+        self.require(Kind.PRUNE not in map(get_kind, node.catalog.pending_heads), "R10: two prunes are outstanding")
+
+    def observe_response(self, _principal, request, response):
+        for run in [*request.runs, *response.runs] if isinstance(request, Sync) else []:
+            for sequence, body in enumerate(run.bodies, run.first_sequence):
+                self._observe_record((run.stream, sequence), body)
+
+    def _observe_record(self, dot, body):
+        if body is None:
+            self._world.counts["R9: gap sent"] += 1
+        elif dot in self._bodies:
+            self.require(self._bodies[dot] == body, f"R1: two records have the dot {dot}")
+        else:
+            self._bodies[dot] = body
+            if get_kind(dot[0]) == Kind.ADD:
+                segment_id = decode_add(body).id
+                self._add_dots[segment_id].add(dot)
+                self._world.counts["R8: add after its prune"] += segment_id in self.pruned_ids
+                self._world.counts["R14: duplicate add"] += len(self._add_dots[segment_id]) > 1
+
+    def observe_saved(self, segment_id):
+        self._world.counts["R4: saved again" if segment_id in self.saved_ids else "R4: saved"] += 1
+        self.saved_ids.add(segment_id)
+        if segment_id not in self.pruned_ids:
+            record_count = max(
+                (self.count_record_copies(*dot) for dot in self._add_dots.get(segment_id, ())), default=0
+            )
+            self.require(self.count_copies(segment_id) >= self.required_copy_count, f"P1: {segment_id} lacks a copy")
+            self.require(record_count >= self.required_copy_count, f"P1: the add of {segment_id} lacks a copy")
+
+    def observe_removal(self, machine, segment_id, inode, operation):
+        """Check the removal of a file from a hub's replicas or from a site's outbox."""
+        if inode.data != self.payloads[segment_id]:
+            self._world.counts["R7: damaged file removed"] += 1
+        elif segment_id in self.pruned_ids:
+            self._world.counts["R5: pruned file deleted"] += 1
+        elif inode.is_synced:
+            self._world.counts["R6: surplus evicted"] += machine.is_hub
+            self.require(
+                self.count_copies(segment_id) >= self.required_copy_count,
+                f"P2: {machine.name} removed {segment_id} ({operation}) without two other copies",
+            )

@@ -1,0 +1,181 @@
+"""One run: load with faults, then a fault-free period in which the network must converge."""
+
+import asyncio
+import contextlib
+import contextvars
+import functools
+import logging
+import random
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+from replayhub.catalog.settings import Credential, HubMember
+from replayhub.errors import NotFoundError, UnavailableError
+from replayhub.hub.hub import Hub, HubOptions
+from replayhub.site.site import Site, SiteOptions
+from replayhub.transport.tokens import hash_token
+from tests.simulation.agent import AGENT_TOKEN, SimulatedAgent
+from tests.simulation.faults import OPERATOR_TOKEN, FaultInjector
+from tests.simulation.loop import Process, SimulatedLoop
+from tests.simulation.machine import Machine
+from tests.simulation.network import Network
+from tests.simulation.oracle import Oracle, ViolationError, list_live_adds
+
+logger = logging.getLogger(__name__)
+
+CONVERGENCE_SECONDS = 60  # P4
+REPAIR_SECONDS = 180
+MAX_STEP_COUNT = 3_000_000
+
+
+class World:
+    def __init__(self, seed, directory):
+        self.generator = generator = random.Random(seed)
+        self.directory = directory
+        self.counts = Counter()
+        self.loop = SimulatedLoop()
+        self.network = Network(self)
+        self.oracle = Oracle(self)
+        self.client_process = Process(self.loop, "clients")
+        self.machines = {}
+        self.is_under_load = True
+        self.storage_cap = generator.choice([None, None, 25_000])
+        hub_names = [f"hub-{index}" for index in range(generator.choice([3, 3, 4, 4, 6]))]
+        site_names = [f"site-{index}" for index in range(generator.choice([2, 3]))]
+        members = [HubMember(name=name, url=f"https://{name}") for name in hub_names]
+        roles = dict.fromkeys(hub_names, "hub") | dict.fromkeys(site_names, "site") | {OPERATOR_TOKEN: "operator"}
+        credentials = [Credential(name=name, role=roles[name], token_hashes=(hash_token(name),)) for name in roles]
+        for name in hub_names:
+            self.create_hub(name, members + credentials)
+        sites = [self._create_site(name, members) for name in site_names]
+        self.agents = [SimulatedAgent(self, site, f"agent-{index}") for index, site in enumerate([*sites, sites[0]])]
+
+    @property
+    def hubs(self):
+        return [machine for machine in self.machines.values() if machine.is_hub]
+
+    def create_hub(self, name, settings):
+        options = HubOptions(
+            name,
+            settings,
+            storage_cap=self.storage_cap,
+            allow_shrink=True,
+            repair_delay_seconds=self.generator.choice([1, 5, 600]),
+            cache_bytes=self.generator.choice([3000, 10**6]),
+            scrub_interval_seconds=20,
+        )
+        self.machines[name] = Machine(self, name, functools.partial(Hub, options=options))
+        return self.machines[name]
+
+    def _create_site(self, name, members):
+        options = SiteOptions(
+            name,
+            "network",
+            members,
+            hash_token(AGENT_TOKEN),
+            preferred_hub=self.generator.choice(members).name,
+            cache_bytes=self.generator.choice([5000, 10**6]),
+            outbox_bytes=self.generator.choice([8000, 10**6]),
+        )
+        self.machines[name] = Machine(self, name, functools.partial(Site, options=options))
+        return self.machines[name]
+
+    def destroy_machine(self, machine):
+        self.machines.pop(machine.name).crash()
+
+    def schedule(self, delay_seconds, callback):
+        """Run `callback` outside every process, so that no pause or crash affects it."""
+        self.loop.call_later(delay_seconds, callback, context=contextvars.Context())
+
+    def log(self, *details):
+        logger.info(" ".join(["%s"] * len(details)), *details)
+
+    async def run_scenario(self):
+        for machine in self.machines.values():
+            machine.start()
+        self.network.fault_probability = self.generator.choice([0, 0.003, 0.03])
+        workloads = [self.client_process.start_task(agent.run_workload()) for agent in self.agents]
+        faults = self.client_process.start_task(FaultInjector(self).run_faults())
+        await asyncio.sleep(self.generator.choice([10, 20, 40]))
+        self.is_under_load, self.network.fault_probability = False, 0.0
+        await self._wait_until(lambda: [] if faults.done() else ["R13: a membership change is stuck"], REPAIR_SECONDS)
+        self.log("faults have stopped")
+        await self._wait_until(functools.partial(self._find_unlisted, set(self.oracle.saved_ids)), CONVERGENCE_SECONDS)
+        await asyncio.gather(*workloads)
+        await self._wait_until(self._find_unfinished_work, REPAIR_SECONDS)
+        for agent in self.agents:
+            await self._check_learning_is_complete(agent)
+
+    async def _wait_until(self, find_problems, timeout_seconds):
+        end_time = self.loop.time() + timeout_seconds
+        while True:
+            try:
+                problem = next(iter(find_problems()), None)
+            except UnavailableError as error:
+                problem = str(error)
+            if problem is None:
+                return
+            if self.loop.time() > end_time:
+                raise ViolationError(f"{problem}, {timeout_seconds} s after the faults stopped")
+            await asyncio.sleep(0.5)
+
+    def _find_unlisted(self, segment_ids):
+        for machine in self.machines.values():
+            if not (machine.node and machine.node.is_ready):
+                yield f"P4: {machine.name} is not ready"
+            elif segment_ids - self.oracle.pruned_ids - list_live_adds(machine.node).keys():
+                yield f"P4: {machine.name} does not list every saved segment"
+
+    def _find_unfinished_work(self):
+        oracle = self.oracle
+        queued_ids = {
+            segment_id
+            for agent in self.agents
+            for segment_id, loss_count in agent.queued_ids.items()
+            if loss_count == agent.site.disk_loss_count
+        }
+        stored_ids = {segment_id for hub in self.hubs for segment_id in hub.disk.durable.names}
+        yield from self._find_unlisted(oracle.saved_ids | queued_ids | stored_ids)
+        if oracle.get_lowest_copy_count() < 2:
+            yield "P2: a segment or record has fewer than two copies"
+        for segment_id in sorted(stored_ids):
+            if oracle.count_copies(segment_id) > 2:
+                yield f"R6: {segment_id} keeps a surplus copy"
+        for machine in self.machines.values():
+            files = machine.disk.durable.names
+            if oracle.pruned_ids & (files.keys() | machine.disk.cache.names.keys()):
+                yield f"P5: {machine.name} keeps pruned bytes"
+            if files and not machine.is_hub:
+                yield f"P1: the outbox of {machine.name} is not empty"
+            if self.storage_cap and sum(len(inode.data) for inode in files.values()) > self.storage_cap:
+                yield f"R10: {machine.name} exceeds its cap"
+
+    async def _check_learning_is_complete(self, agent):
+        expected_ids = list_live_adds(agent.site.node).keys() - agent.published_ids
+        end_time = self.loop.time() + CONVERGENCE_SECONDS
+        while self.loop.time() < end_time:
+            with contextlib.suppress(NotFoundError, UnavailableError):
+                if await agent.pull_segments():
+                    break
+        if skipped_ids := expected_ids - agent.learned_ids - self.oracle.pruned_ids:
+            raise ViolationError(f"R17: {agent.name} was never handed {min(skipped_ids)}")
+
+
+def run_simulation(seed):
+    """Run one seed and return its event counts, or raise the first violation."""
+    with tempfile.TemporaryDirectory(prefix="replayhub-simulation-", dir="/dev/shm") as directory:
+        world = World(seed, Path(directory))
+        scenario = world.client_process.start_task(world.run_scenario())
+        try:
+            world.loop.run_until(lambda: scenario.done() or world.loop.step_count > MAX_STEP_COUNT)
+            if not scenario.done():
+                raise ViolationError(f"A task spins or hangs at {world.loop.time():.3f} s")
+            scenario.result()
+            return world.counts + Counter({"steps": world.loop.step_count, "seconds": round(world.loop.time())})
+        finally:
+            world.client_process.kill()
+            for machine in list(world.machines.values()):
+                world.destroy_machine(machine)
+            with contextlib.suppress(ViolationError):
+                world.loop.run_until(lambda: world.loop.step_count > 2 * MAX_STEP_COUNT)
