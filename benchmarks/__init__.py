@@ -1,0 +1,1 @@
+"""Benchmarks of replayhub. They are not part of the installed package."""

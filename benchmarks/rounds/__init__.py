@@ -1,0 +1,1 @@
+"""The benchmark of the round exchange. benchmarks/README.md defines its figures."""

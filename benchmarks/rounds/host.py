@@ -1,0 +1,80 @@
+"""Runs one host's share of a plan: its nodes, one process for each agent, and its probes."""
+
+import contextlib
+import multiprocessing
+import time
+from collections.abc import Callable, Iterator
+from multiprocessing.connection import Connection
+from pathlib import Path
+from typing import NamedTuple
+
+import click
+
+from benchmarks.rounds.load import observe_listing, run_agent
+from benchmarks.rounds.probe import send_probes, serve_probes
+from benchmarks.rounds.records import Records, RecordsFile, RunClock
+from benchmarks.rounds.schedule import Plan
+from benchmarks.rounds.system import Client, load_system
+
+FIRST_PAYLOAD_SECONDS = 1.0
+
+
+class Worker(NamedTuple):
+    function: Callable[[Client, RunClock, Plan, str], Records]
+    name: str
+    site: str
+
+
+def list_workers(plan: Plan, host: str) -> list[Worker]:
+    workers = list(dict.fromkeys(Worker(run_agent, entry.agent, entry.site) for entry in plan.rounds))
+    observed_sites = plan.sites[::-1][: plan.workload.observed_site_count]
+    workers += [Worker(observe_listing, site.name, site.name) for site in observed_sites]
+    local_sites = {site.name for site in plan.sites if site.host == host}
+    return [worker for worker in workers if worker.site in local_sites]
+
+
+def run_worker(pipe: Connection, worker: Worker, plan: Plan, data_directory: Path) -> None:
+    client = load_system(plan).open_client(worker.name, worker.site, data_directory)
+    pipe.send("ready")
+    pipe.send(worker.function(client, pipe.recv(), plan, worker.name))
+
+
+@contextlib.contextmanager
+def start_worker(worker: Worker, plan: Plan, data_directory: Path) -> Iterator[Connection]:
+    context = multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([__name__, plan.workload.system.partition(":")[0]])
+    pipe, child_pipe = context.Pipe()
+    process = context.Process(target=run_worker, args=(child_pipe, worker, plan, data_directory), name=worker.name)
+    with child_pipe:
+        process.start()
+    try:
+        yield pipe
+    finally:
+        process.kill()
+        process.join()
+        pipe.close()
+
+
+def run_host(
+    plan: Plan, host: str, plan_directory: Path, data_directory: Path, start_unix_time: float | None
+) -> RecordsFile:
+    """Run the schedule from `start_unix_time`, or as soon as this host is ready if that is None."""
+    has_hub = any(hub.host == host for hub in plan.hubs)
+    with contextlib.ExitStack() as stack:
+        if has_hub:
+            stack.enter_context(serve_probes(host, plan.probe_port))
+        records = stack.enter_context(load_system(plan).run_nodes(host, plan_directory, data_directory))
+        pipes = [stack.enter_context(start_worker(worker, plan, data_directory)) for worker in list_workers(plan, host)]
+        for pipe in pipes:
+            pipe.recv()
+        clock = RunClock(time.time() + FIRST_PAYLOAD_SECONDS if start_unix_time is None else start_unix_time)
+        if (delay := clock.get_time()) > 0:
+            raise click.ClickException(f"{host} was ready {delay:.1f} s after --start-time. Choose a later time.")
+        for pipe in pipes:
+            pipe.send(clock)
+        records.merge_from(send_probes(plan, host, clock))
+        for pipe in pipes:
+            records.merge_from(pipe.recv())
+        if has_hub and len(plan.hosts) > 1:  # Agents on other hosts may use this hub until their last timeout.
+            clock.sleep_until(plan.workload.total_seconds)
+    return RecordsFile(plan=plan, host=host, start_unix_time=clock.start_unix_time, records=records)
