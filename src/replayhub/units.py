@@ -42,8 +42,10 @@ def parse_rate(text: str) -> float:
 
 
 def _format_quantity(quantity: float, factors: Mapping[str, int]) -> str:
-    units = list(factors)
-    unit = next((unit for unit in reversed(units) if abs(quantity) >= factors[unit]), units[0])
+    unit, *larger_units = factors
+    for larger_unit in larger_units:
+        if round(abs(quantity) / factors[unit], 1) * factors[unit] >= factors[larger_unit]:
+            unit = larger_unit
     return f"{round(quantity / factors[unit], 1):g} {unit}"
 
 

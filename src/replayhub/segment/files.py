@@ -1,7 +1,5 @@
 """Imports arrays from npz and safetensors files. Nothing is unpickled."""
 
-import zipfile
-import zlib
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +10,6 @@ from replayhub.errors import InvalidSegmentError, LimitExceededError
 from replayhub.segment.header import NAME_SEPARATOR, validate_size
 
 _ZIP_MAGIC = b"PK\x03\x04"
-_FORMAT_ERRORS = (ValueError, KeyError, TypeError, EOFError, MemoryError, zipfile.BadZipFile, zlib.error)
 
 
 def load_arrays(path: Path) -> dict[tuple[str, ...], Any]:
@@ -25,7 +22,7 @@ def load_arrays(path: Path) -> dict[tuple[str, ...], Any]:
         raise InvalidSegmentError(f"Cannot read {path}: {error.strerror or error}.") from error
     except LimitExceededError:
         raise
-    except (*_FORMAT_ERRORS, safetensors.SafetensorError) as error:
+    except Exception as error:  # The parsers also raise undocumented types, such as RuntimeError and TokenError.
         raise InvalidSegmentError(f"{path} is not an npz or safetensors file of numeric arrays: {error}") from error
     return {tuple(name.split(NAME_SEPARATOR)): array for name, array in arrays.items()}
 
