@@ -1,0 +1,73 @@
+import numpy as np
+import pytest
+
+from replayhub import InvalidRequestError, InvalidSegmentError
+from replayhub.learning.replay_buffer import ReplayBuffer
+
+ROW_BYTES = 8
+
+
+def sample_distinct_values(buffer):
+    return set(buffer.sample_rows(5000, np.random.default_rng(0)).columns["value"].tolist())
+
+
+def test_a_busy_site_displaces_only_its_own_rows():
+    buffer = ReplayBuffer(400 * ROW_BYTES)
+    buffer.add_segment("slow", "common", "slow", {"value": np.arange(30)})
+    buffer.add_segment("rare", "rare", "slow", {"value": np.arange(300)})
+    for index in range(50):
+        buffer.add_segment(str(index), "common", "fast", {"value": np.arange(70)})
+    assert buffer.get_row_counts() == {("rare", "slow"): 200, ("common", "slow"): 30, ("common", "fast"): 170}
+
+
+@pytest.mark.parametrize("max_row_count", [1, 7, 500])
+def test_budget_is_filled_and_never_exceeded(max_row_count):
+    generator, buffer, added_count = np.random.default_rng(0), ReplayBuffer(max_row_count * ROW_BYTES), 0
+    for index in range(200):
+        task, site, row_count = generator.integers(1, [5, 9, 80])
+        buffer.add_segment(str(index), str(task), str(site), {"value": np.arange(row_count)})
+        added_count += row_count
+        assert buffer.byte_count == min(added_count, max_row_count) * ROW_BYTES
+
+
+def test_samples_are_balanced_by_task_and_then_site_and_rows_stay_aligned():
+    buffer = ReplayBuffer(10**6)
+    for label, (task, site, row_count) in enumerate([("a", "x", 5000), ("a", "y", 10), ("b", "x", 100)]):
+        values = np.arange(row_count) * 3 + label
+        buffer.add_segment(str(label), task, site, {"value": values, "negated": -values})
+    tasks, columns = buffer.sample_rows(20_000, np.random.default_rng(0))
+    assert np.bincount(columns["value"] % 3) / 20_000 == pytest.approx([0.25, 0.25, 0.5], abs=0.02)
+    np.testing.assert_array_equal(tasks == "b", columns["value"] % 3 == 2)
+    np.testing.assert_array_equal(columns["value"], -columns["negated"])
+
+
+def test_oldest_rows_are_evicted_and_input_is_copied():
+    buffer, values = ReplayBuffer(10 * ROW_BYTES), np.arange(18)
+    for index, part in enumerate(np.split(values, 3)):
+        buffer.add_segment(str(index), "task", "site", {"value": part})
+    values[:] = -1
+    assert sample_distinct_values(buffer) == set(range(8, 18))
+
+
+def test_duplicates_are_ignored_and_removed_segments_are_not_sampled():
+    buffer = ReplayBuffer(1000)
+    for segment_id, value in [("kept", 1), ("pruned", 2), ("kept", 1)]:
+        buffer.add_segment(segment_id, segment_id, "site", {"value": np.array([value])})
+    assert buffer.byte_count == 2 * ROW_BYTES
+    buffer.remove_segments(["pruned", "unknown"])
+    assert sample_distinct_values(buffer) == {1}
+    buffer.remove_segments(["kept"])
+    with pytest.raises(InvalidRequestError, match="empty"):
+        sample_distinct_values(buffer)
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [{}, {"other": np.arange(2)}, {"value": np.zeros(2)}, {"value": {"nested": np.arange(2)}}, {"value": np.arange(0)}],
+)
+def test_incompatible_columns_are_refused_without_effect(columns):
+    buffer = ReplayBuffer(1000)
+    buffer.add_segment("valid", "task", "site", {"value": np.array([7])})
+    with pytest.raises(InvalidSegmentError):
+        buffer.add_segment("invalid", "task", "site", columns)
+    assert sample_distinct_values(buffer) == {7}
