@@ -2,7 +2,24 @@
 
 from tests.harness.commands import run_cli
 from tests.harness.network import Network
-from tests.harness.segments import create_arrays, publish_saved, pull_segments
+from tests.harness.segments import (
+    create_arrays,
+    create_segment,
+    get_sorted_ids,
+    publish_saved,
+    pull_segments,
+    upload_segment,
+)
 from tests.harness.waiting import wait_until
 
-__all__ = ["Network", "create_arrays", "publish_saved", "pull_segments", "run_cli", "wait_until"]
+__all__ = [
+    "Network",
+    "create_arrays",
+    "create_segment",
+    "get_sorted_ids",
+    "publish_saved",
+    "pull_segments",
+    "run_cli",
+    "upload_segment",
+    "wait_until",
+]

@@ -3,10 +3,14 @@
 import contextlib
 import itertools
 
+import msgspec
+
 import replayhub
+from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNetwork, reserve_ports
 from replayhub.deployment.provision import ADMIN_KIT_NAME, provision_network
+from replayhub.transport.blocking import BlockingChannel
 from tests.harness.commands import run_cli
 from tests.harness.node import Node
 from tests.harness.proxy import FaultProxy
@@ -72,6 +76,30 @@ class Network(LocalNetwork):
         """Return an Agent that is closed with the network."""
         options.setdefault("kit", self.get_agent_kit(site_name))
         return self._agents.enter_context(replayhub.Agent(name, **options))
+
+    def create_remote_kit(self, site_name="site-1"):
+        """Return the path of a kit whose agents read over HTTPS, as they do on another host."""
+        path = self.directory / site_name / "remote-agent.toml"
+        path.write_text("memory_map = false\n" + self.get_agent_kit(site_name).read_text())
+        return path
+
+    def create_site_channel(self, site, hub):
+        """Return a channel to `hub` with the token of `site`. Link faults do not affect it."""
+        token = NodeDirectory(site.directory).token_path.read_text().strip()
+        return BlockingChannel(msgspec.structs.replace(hub.channel.kit, token=token), hub.channel.url)
+
+    def list_holders(self, segment_id):
+        """Return the running hubs that have a replica file of the segment."""
+        return [hub for hub in self.hubs if hub.is_running and hub.get_segment_path(segment_id).exists()]
+
+    def wait_until_settled(self, segment_ids):
+        """Wait until the running hubs have no repair to do, and exactly two replica files of each segment."""
+        wait_until(
+            lambda: (
+                not any(hub.get_status().repair_backlog_count for hub in self.hubs if hub.is_running)
+                and all(len(self.list_holders(segment_id)) == 2 for segment_id in segment_ids)
+            )
+        )
 
     def run_admin_cli(self, *arguments, **options):
         return run_cli(*arguments, "--kit", self.admin_kit, **options)

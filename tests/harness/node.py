@@ -1,11 +1,13 @@
 """One node of a test network, with the faults of its process, disk and clock."""
 
+import contextlib
 import shutil
 import signal
 import tempfile
 import tomllib
 from pathlib import Path
 
+import apsw
 import tomli_w
 
 from replayhub.deployment.local_network import LocalNode
@@ -68,6 +70,18 @@ class Node(LocalNode):
         self.wipe_data()
         shutil.copytree(backup_path, self.data_path)
 
+    def damage_database(self):
+        """Kill the node, and overwrite its database and write-ahead log."""
+        self.kill()
+        for path in self.data_path.glob("catalog.db*"):
+            path.write_bytes(b"\xa5" * path.stat().st_size)
+
+    def execute_sql(self, statement, *parameters):
+        """Kill the node, and return the rows of a statement on its database."""
+        self.kill()
+        with contextlib.closing(apsw.Connection(str(self.data_path / "catalog.db"))) as connection:
+            return connection.execute(statement, parameters).fetchall()
+
     def get_status(self):
         return self.channel.call(GetStatus())
 
@@ -77,6 +91,9 @@ class Node(LocalNode):
         while pages[-1].next_page_token:
             pages.append(self.channel.call(ListSegments(page_token=pages[-1].next_page_token)))
         return sorted(entry.id for page in pages for entry in page.segments)
+
+    def get_segment_path(self, segment_id, volume="segments"):
+        return self.data_path / volume / segment_id[:2] / segment_id
 
     def find_segment_files(self, segment_id, volume="*"):
         """`volume` is "segments" for replicas and the outbox, or "cache"."""

@@ -4,6 +4,8 @@ import itertools
 
 import numpy as np
 
+from replayhub.segment.encoding import encode_segment
+from replayhub.transport.messages.base import Upload
 from tests.harness.waiting import TIMEOUT_SECONDS, wait_until
 
 _seeds = itertools.count()
@@ -27,3 +29,16 @@ def pull_segments(agent, count, **pull_options):
     segments = []
     wait_until(lambda: segments.extend(agent.pull(**pull_options)) or len(segments) >= count)
     return segments
+
+
+def get_sorted_ids(segments):
+    """Keeps duplicates, so that a comparison detects a repeated delivery."""
+    return sorted(segment.id for segment in segments)
+
+
+def create_segment(size_bytes=1000, task="liver"):
+    return encode_segment(create_arrays(size_bytes), task)
+
+
+def upload_segment(channel, segment):
+    return channel.put_segment(Upload(segment.id, segment.size, "uploader"), segment.buffers).status
