@@ -5,11 +5,19 @@ from typing import Any, cast
 
 import click
 
+from replayhub.cli.output import escape_text
 from replayhub.errors import ReplayHubError
 
 _COMMAND_MODULES = {
+    "demo": "demo",
     "hub": "hub",
+    "init": "init",
+    "list": "listing",
+    "publish": "publish",
+    "pull": "pull",
     "site": "site",
+    "status": "status",
+    "up": "up",
 }
 
 
@@ -25,8 +33,10 @@ class _RootGroup(click.Group):
     def invoke(self, ctx: click.Context) -> Any:
         try:
             return super().invoke(ctx)
-        except ReplayHubError as error:
-            raise click.ClickException(str(error)) from error
+        except BrokenPipeError:
+            raise  # Click exits silently, as `replayhub list | head` requires.
+        except (ReplayHubError, OSError) as error:
+            raise click.ClickException(escape_text(str(error))) from error
 
 
 @click.group(name="replayhub", cls=_RootGroup, context_settings={"help_option_names": ["-h", "--help"]})

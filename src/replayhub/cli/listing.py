@@ -1,0 +1,39 @@
+"""`replayhub list`."""
+
+import sys
+import time
+from pathlib import Path
+
+import click
+
+from replayhub.cli.options import create_timeout_option, hub_option, json_option, kit_option, tasks_option
+from replayhub.cli.output import format_json
+from replayhub.client.listing import iterate_segments
+from replayhub.client.network import NetworkClient
+from replayhub.transport.kit import load_kit
+from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
+from replayhub.units import format_size
+
+
+@click.command("list")
+@kit_option
+@hub_option
+@tasks_option
+@create_timeout_option("30s", "each page")
+@json_option
+def command(
+    kit_path: Path, hub_name: str | None, tasks: tuple[str, ...], timeout_seconds: float, as_json: bool
+) -> None:
+    """Stream one hub's live catalog.
+
+    Each line has a segment's ID, time, size, task and SITE/AGENT. Fails if the hub is not ready.
+    """
+    hub = NetworkClient(load_kit(kit_path), timeout_seconds).select_ready_hub(hub_name)
+    entries = iterate_segments(hub.call, ListSegments(SegmentFilter(tasks=list(tasks) or None)))
+    sys.stdout.writelines(f"{format_json(entry) if as_json else _format_entry(entry)}\n" for entry in entries)
+    sys.stdout.flush()
+
+
+def _format_entry(entry: SegmentEntry) -> str:
+    timestamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(entry.time))
+    return f"{entry.id}  {timestamp}  {format_size(entry.size):>8}  {entry.task}  {entry.site}/{entry.agent}"

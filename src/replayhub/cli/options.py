@@ -1,0 +1,83 @@
+"""Parameter types and options that several commands share."""
+
+import re
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+
+from replayhub.errors import InvalidRequestError
+from replayhub.names import validate_name
+from replayhub.transport.messages.base import MAX_TEXT_LENGTH
+from replayhub.units import parse_duration
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+
+class ParsedType(click.ParamType):  # type: ignore[type-arg]  # Not subscriptable in Click 8.2.
+    """Converts a parameter with `parse`, whose InvalidRequestError becomes a usage error."""
+
+    def __init__(self, name: str, parse: Callable[[str], object]) -> None:
+        self.name = name
+        self._parse = parse
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> object:
+        try:
+            return self._parse(value) if isinstance(value, str) else value
+        except InvalidRequestError as error:
+            self.fail(str(error), param, ctx)
+
+
+def create_name_type(kind: str) -> ParsedType:
+    return ParsedType("name", lambda text: validate_name(text, kind))
+
+
+def _parse_timeout(text: str) -> float:
+    seconds = parse_duration(f"{text}s" if re.fullmatch(r"[0-9.]+", text) else text)
+    if not 0 < seconds <= parse_duration("365d"):
+        raise InvalidRequestError(f"Expected more than 0s and at most 365d, got {text!r}.")
+    return seconds
+
+
+def _parse_reason(text: str) -> str:
+    if not text.strip() or len(text) > MAX_TEXT_LENGTH:
+        raise InvalidRequestError(f"Expected 1 to {MAX_TEXT_LENGTH} characters of text.")
+    return text.encode(errors="replace").decode()  # Arguments that are not UTF-8 arrive with lone surrogates.
+
+
+FILE = click.Path(dir_okay=False, path_type=Path)
+DIRECTORY = click.Path(file_okay=False, path_type=Path)
+TIMEOUT = ParsedType("duration", _parse_timeout)
+REASON = ParsedType("text", _parse_reason)
+
+kit_option = click.option(
+    "--kit",
+    "kit_path",
+    type=FILE,
+    required=True,
+    envvar="REPLAYHUB_KIT",
+    show_envvar=True,
+    help="The admin.toml or agent.toml with which to connect.",
+)
+agent_option = click.option(
+    "--agent", "agent_name", type=create_name_type("agent"), required=True, help="The agent's name at its site."
+)
+hub_option = click.option(
+    "--hub", "hub_name", type=create_name_type("hub"), help="The hub to ask. The default is any ready hub."
+)
+tasks_option = click.option(
+    "--task", "tasks", type=create_name_type("task"), multiple=True, help="Select only this task. Repeatable."
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, one object per line.")
+yes_option = click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
+allow_shrink_option = click.option(
+    "--allow-shrink", is_flag=True, help="Proceed even if a storage cap will prune segments as a result."
+)
+
+
+def create_timeout_option(default: str, subject: str) -> Callable[[F], F]:
+    description = f"How long to wait for {subject}."
+    return click.option(
+        "--timeout", "timeout_seconds", type=TIMEOUT, default=default, show_default=True, help=description
+    )

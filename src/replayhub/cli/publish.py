@@ -1,0 +1,76 @@
+"""`replayhub publish`."""
+
+import contextlib
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import click
+
+from replayhub.cli.options import agent_option, create_name_type, create_timeout_option, json_option, kit_option
+from replayhub.cli.output import Progress, escape_text, format_count, print_result
+from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
+
+if TYPE_CHECKING:
+    from replayhub.client.agent import Agent
+    from replayhub.client.receipts import Receipt
+
+_FAILURE_DESCRIPTIONS = {
+    "invalid": "invalid, and not published",
+    "queued": "not saved within the timeout; the site keeps retrying",
+    "pruned": "pruned, and can never be published again",
+}
+
+
+@click.command("publish")
+@click.argument("files", nargs=-1, required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.option("--task", type=create_name_type("task"), required=True, help="The task of every segment.")
+@agent_option
+@kit_option
+@create_timeout_option("60s", "each segment to be saved")
+@json_option
+def command(
+    files: tuple[Path, ...], task: str, agent_name: str, kit_path: Path, timeout_seconds: float, as_json: bool
+) -> None:
+    """Publish npz or safetensors files, one segment each.
+
+    Exits with 0 only once every segment is saved on two hubs. Publishing a file again changes nothing.
+    """
+    from replayhub.client.agent import Agent
+
+    with Agent(agent_name, kit_path, timeout=timeout_seconds) as agent, Progress() as progress:
+        receipts = _queue_files(agent, files, task, progress)
+        with contextlib.suppress(WaitTimeoutError):
+            for index, receipt in enumerate(receipts.values()):
+                progress.show_message(f"Saved {index:,} of {len(receipts):,} segments")
+                with contextlib.suppress(SegmentPrunedError):
+                    receipt.wait(timeout_seconds)
+    statuses = []
+    for path in files:
+        segment_id, status = (
+            (receipts[path].segment_id, receipts[path].status) if path in receipts else (None, "invalid")
+        )
+        file_name = click.format_filename(path)
+        text = f"{segment_id or '-'}  {status}  {escape_text(file_name)}"
+        print_result({"id": segment_id, "status": status, "file": file_name}, text, as_json=as_json)
+        statuses.append(status)
+    failures = [
+        f"{format_count(statuses.count(status), 'file')}: {description}."
+        for status, description in _FAILURE_DESCRIPTIONS.items()
+        if status in statuses
+    ]
+    if failures:
+        raise ReplayHubError(" ".join(failures))
+
+
+def _queue_files(agent: "Agent", paths: tuple[Path, ...], task: str, progress: Progress) -> dict[Path, "Receipt"]:
+    """Return the receipts of the valid files. An invalid file is reported, and does not block the others."""
+    from replayhub.segment.files import load_arrays
+
+    receipts = {}
+    for index, path in enumerate(paths):
+        progress.show_message(f"Queued {index:,} of {len(paths):,} files")
+        try:
+            receipts[path] = agent.publish(load_arrays(path), task)
+        except InvalidRequestError as error:
+            click.echo(escape_text(f"Skipped {path.name}: {error}"), err=True)
+    return receipts

@@ -1,0 +1,75 @@
+"""`replayhub pull`."""
+
+import os
+from pathlib import Path
+
+import click
+
+from replayhub.cli.options import DIRECTORY, agent_option, create_timeout_option, json_option, kit_option, tasks_option
+from replayhub.cli.output import Progress, format_count, print_result
+from replayhub.errors import WaitTimeoutError
+from replayhub.store.disk import sync_path
+from replayhub.units import format_size
+
+
+@click.command("pull")
+@agent_option
+@kit_option
+@click.option("--output", "output_directory", type=DIRECTORY, required=True, help="Where to write the segments.")
+@tasks_option
+@click.option("--limit", type=click.IntRange(min=0), help="Write at most this many segments.")
+@create_timeout_option("30s", "the next segment")
+@json_option
+def command(
+    agent_name: str,
+    kit_path: Path,
+    output_directory: Path,
+    tasks: tuple[str, ...],
+    limit: int | None,
+    timeout_seconds: float,
+    as_json: bool,
+) -> None:
+    """Write an agent's unlearned segments as ID.safetensors.
+
+    Each segment is committed once its file is durable, so an interrupted pull resumes where it stopped.
+    """
+    from replayhub.client.agent import Agent
+
+    segment_count = segment_bytes = 0
+    with Agent(agent_name, kit_path, timeout=timeout_seconds) as agent, Progress() as progress:
+        _create_durable_directory(output_directory.absolute())
+        segments = agent.pull(limit, tasks or None, timeout_seconds)
+        for segment in segments:
+            _write_durable_file(output_directory / f"{segment.id}.safetensors", segment.data)
+            # R15: a commit covers only yielded segments, and the file and directory entry of each one are synced.
+            agent.commit()
+            segment_count, segment_bytes = segment_count + 1, segment_bytes + segment.size
+            progress.show_message(f"Pulled {format_count(segment_count, 'segment')} ({format_size(segment_bytes)})")
+    print_result(
+        {"segment_count": segment_count, "segment_bytes": segment_bytes, "pending_count": segments.pending_count},
+        f"Wrote {format_count(segment_count, 'segment')} ({format_size(segment_bytes)}) to {output_directory}.",
+        as_json=as_json,
+    )
+    if segments.pending_count:
+        raise WaitTimeoutError(
+            f"{format_count(segments.pending_count, 'segment')} did not arrive within {timeout_seconds:g} s. "
+            "Nothing was skipped: run the command again."
+        )
+
+
+def _create_durable_directory(path: Path) -> None:
+    if not path.exists():
+        _create_durable_directory(path.parent)
+        path.mkdir(exist_ok=True)
+        sync_path(path.parent)
+
+
+def _write_durable_file(path: Path, data: memoryview) -> None:
+    temporary_path = path.with_name(f".{path.stem}.{os.getpid()}.partial")
+    try:
+        temporary_path.write_bytes(data)
+        sync_path(temporary_path)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)  # It remains only after a failure, whose segment is not committed.
+    sync_path(path.parent)

@@ -1,0 +1,119 @@
+"""`replayhub status`."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NoReturn
+
+import click
+
+from replayhub.cli.options import TIMEOUT, create_timeout_option, json_option, kit_option
+from replayhub.cli.output import escape_text, format_table, print_result
+from replayhub.client.health import NetworkStatus, collect_status
+from replayhub.client.network import NetworkClient
+from replayhub.errors import UnavailableError
+from replayhub.transport.kit import load_kit
+from replayhub.units import format_duration, format_size
+
+Row = tuple[object, ...]
+
+
+@click.command("status")
+@kit_option
+@click.option("--watch", is_flag=True, help="Refresh until interrupted.")
+@click.option("--interval", "interval_seconds", type=TIMEOUT, default="2s", help="The delay between refreshes.")
+@click.option("--check", is_flag=True, help="Exit with 1 if there is a problem.")
+@create_timeout_option("3s", "each node")
+@json_option
+def command(
+    kit_path: Path, watch: bool, interval_seconds: float, check: bool, timeout_seconds: float, as_json: bool
+) -> None:
+    """Show hubs, sites, agents and problems.
+
+    An agent's kit shows the hubs as its site reaches them, and no other site.
+    """
+    if watch and check:
+        raise click.UsageError("--check reports once, so it cannot be combined with --watch.")
+    client = NetworkClient(load_kit(kit_path), timeout_seconds, probe_timeout_seconds=timeout_seconds)
+    if watch:
+        with contextlib.suppress(KeyboardInterrupt):
+            _watch_status(client, interval_seconds, as_json=as_json)
+        return
+    status = collect_status(client)
+    print_result(status, format_status(status), as_json=as_json)
+    if check and status.problems:
+        raise SystemExit(1)
+
+
+def _watch_status(client: NetworkClient, interval_seconds: float, *, as_json: bool) -> NoReturn:
+    while True:
+        try:
+            client.discover_members()
+            status = collect_status(client)
+        except UnavailableError as error:
+            status = NetworkStatus(time.time(), [], {}, [], {}, problems=[str(error)])
+        if not as_json:
+            click.clear()
+        print_result(status, format_status(status) + "\n", as_json=as_json)
+        time.sleep(interval_seconds)
+
+
+def format_status(status: NetworkStatus) -> str:
+    tables = {
+        "HUB,STATE,SEGMENTS,SYNC LAG,REPLICAS,STORED,CAP,FREE,UNDER-REPLICATED": _generate_hub_rows(status),
+        "SITE,STATE,REPORTED,SEGMENTS,OUTBOX,PREFETCH BACKLOG,CACHE,FREE": _generate_site_rows(status),
+        "AGENT,LAST PULL,BACKLOG,UNCOMMITTED,REJECTED": _generate_agent_rows(status),
+        "REJECTED BY,SEGMENT,REASON": _generate_rejection_rows(status),
+    }
+    sections = [format_table(header.split(","), rows) for header, source in tables.items() if (rows := list(source))]
+    problems = "\n".join(f"Problem: {escape_text(problem)}" for problem in status.problems)
+    return "\n\n".join([*sections, problems or "No problems."])
+
+
+def _format_age(timestamp: float | None, now: float) -> str:
+    return "never" if timestamp is None else f"{format_duration(max(0, round(now - timestamp)))} ago"
+
+
+def _generate_hub_rows(status: NetworkStatus) -> Iterator[Row]:
+    for hub in status.hubs:
+        yield (
+            hub.name,
+            hub.state,
+            hub.segment_count,
+            max(peer.sync_lag.get(hub.name, 0) for peer in status.hubs),
+            hub.replica_count,
+            format_size(hub.replica_bytes),
+            format_size(hub.storage_cap) if hub.storage_cap else "none",
+            format_size(hub.free_bytes),
+            hub.under_replicated_count,
+        )
+    yield from ((name, "unreachable") for name in status.unreachable_hubs)
+
+
+def _generate_site_rows(status: NetworkStatus) -> Iterator[Row]:
+    for site in status.sites:
+        yield (
+            site.name,
+            site.state,
+            _format_age(status.site_report_times[site.name], status.time),
+            site.segment_count,
+            f"{site.outbox_count:,} ({format_size(site.outbox_bytes)})",
+            site.prefetch_backlog_count,
+            format_size(site.cache_bytes),
+            format_size(site.free_bytes),
+        )
+    yield from ((name, "unknown") for name, timestamp in status.site_report_times.items() if timestamp is None)
+
+
+def _generate_agent_rows(status: NetworkStatus) -> Iterator[Row]:
+    for site in status.sites:
+        for agent in site.agents:
+            age = _format_age(agent.last_pull_time, status.time)
+            yield f"{site.name}/{agent.name}", age, agent.backlog_count, agent.uncommitted_count, len(agent.rejections)
+
+
+def _generate_rejection_rows(status: NetworkStatus) -> Iterator[Row]:
+    for site in status.sites:
+        for agent in site.agents:
+            yield from ((f"{site.name}/{agent.name}", *rejection) for rejection in agent.rejections.items())

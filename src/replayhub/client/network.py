@@ -1,0 +1,116 @@
+"""Finds the member hubs and calls them: directly with an operator's kit, and through the site with an agent's."""
+
+import os
+from dataclasses import dataclass
+
+import msgspec
+
+from replayhub.catalog.settings import Settings
+from replayhub.client.connection import SiteConnection
+from replayhub.client.fan_out import Outcomes, run_for_each
+from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError
+from replayhub.transport.blocking import BlockingChannel
+from replayhub.transport.kit import Kit, load_kit
+from replayhub.transport.messages.admin import ListSettings
+from replayhub.transport.messages.base import R, Request
+from replayhub.transport.messages.status import GetStatus, HubStatus, SiteStatus
+
+PROBE_TIMEOUT_SECONDS = 5.0
+
+
+def is_serving(status: HubStatus) -> bool:
+    return status.state == "ready" or (status.state == "leaving" and not status.waiting_for)
+
+
+def describe_state(status: HubStatus | SiteStatus) -> str:
+    suffix = f", and waits for {', '.join(status.waiting_for)}" if status.waiting_for else ""
+    return f"{status.name} is {status.state}{suffix}."
+
+
+@dataclass(frozen=True)
+class HubConnection:
+    """Sends idempotent requests to one hub, and retries each for a bounded time while the hub is unavailable."""
+
+    name: str
+    connection: SiteConnection
+
+    def call(self, request: Request[R]) -> R:
+        if self.connection.channel.kit.role == "agent":
+            request = msgspec.structs.replace(request, hub=self.name)
+        return self.connection.call(request)
+
+
+class NetworkClient:
+    """`timeout_seconds` bounds each request. Probes, which only read a node's state, have a shorter bound."""
+
+    def __init__(self, kit: Kit, timeout_seconds: float, probe_timeout_seconds: float = PROBE_TIMEOUT_SECONDS) -> None:
+        self.kit = kit
+        self.settings = Settings()  # Empty with an agent's kit.
+        self.site_status: SiteStatus | None = None  # None with an operator's kit.
+        self.urls = dict(kit.urls)  # By member name, the URL that takes the requests for that hub.
+        self._timeout_seconds = timeout_seconds
+        self._probe_timeout_seconds = min(timeout_seconds, probe_timeout_seconds)
+        self.discover_members()
+
+    @classmethod
+    def from_admin_kit(cls, kit_path: str | os.PathLike[str], timeout_seconds: float) -> "NetworkClient":
+        kit = load_kit(kit_path)
+        if kit.role != "operator":
+            raise ConfigurationError(f"{kit_path} is an agent's kit. This command needs the operator's admin.toml.")
+        return cls(kit, timeout_seconds)
+
+    def discover_members(self) -> None:
+        if self.kit.role == "agent":
+            site_url = next(iter(self.kit.urls.values()))
+            status = BlockingChannel(self.kit, site_url).call(GetStatus(), self._probe_timeout_seconds)
+            assert isinstance(status, SiteStatus)
+            self.site_status, self.urls = status, {link.name: site_url for link in status.links}
+            return
+        results, errors = run_for_each(
+            self.urls, lambda name: self.probe_hub(name, ListSettings()), self._probe_timeout_seconds, bool
+        )
+        if not results:
+            name = min(errors, key=lambda name: isinstance(errors[name], UnavailableError))
+            raise type(errors[name])(f"No hub in the kit can be used. {name}: {errors[name]}")
+        for settings in results.values():  # Merged, because any one hub may lag behind a change of membership.
+            for setting in settings:
+                self.settings.apply(setting)
+        self.urls = {member.name: member.url for member in self.settings.list_members()}
+
+    def check_member(self, name: str) -> None:
+        if name not in self.urls:
+            raise NotFoundError(f"There is no hub named {name}. The members are {', '.join(self.urls)}.")
+
+    def probe_hub(self, name: str, request: Request[R]) -> R:
+        self.check_member(name)
+        return BlockingChannel(self.kit, self.urls[name]).call(request, self._probe_timeout_seconds)
+
+    def fetch_status(self, name: str) -> HubStatus:
+        status = self.probe_hub(name, GetStatus(hub=name))
+        assert isinstance(status, HubStatus)
+        return status
+
+    def fetch_statuses(self) -> Outcomes[HubStatus]:
+        return run_for_each(self.urls, self.fetch_status, self._probe_timeout_seconds)
+
+    def connect_to_hub(self, name: str) -> HubConnection:
+        return HubConnection(name, SiteConnection(BlockingChannel(self.kit, self.urls[name]), self._timeout_seconds))
+
+    def rank_hubs(self, excluded_name: str | None = None) -> list[HubStatus]:
+        """Return at least one of the hubs that answer promptly: ready ones first, then those that reach most peers."""
+        statuses, errors = run_for_each(
+            self.urls.keys() - {excluded_name},
+            self.fetch_status,
+            self._probe_timeout_seconds,
+            lambda status: status.state == "ready" and any(link.is_up for link in status.links),
+        )
+        if not statuses:
+            raise UnavailableError(" ".join(f"{name} is unreachable. {error}" for name, error in errors.items()))
+        return sorted(statuses.values(), key=lambda hub: (hub.state != "ready", -sum(link.is_up for link in hub.links)))
+
+    def select_ready_hub(self, name: str | None = None) -> HubConnection:
+        """Connect to the hub `name`, by default the best one. Raise UnavailableError if it is not ready."""
+        status = self.fetch_status(name) if name else self.rank_hubs()[0]
+        if not is_serving(status):
+            raise UnavailableError(f"{'The hub is not' if name else 'No hub is'} ready: {describe_state(status)}")
+        return self.connect_to_hub(status.name)
