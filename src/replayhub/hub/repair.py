@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from replayhub.concurrency import gather_all, map_concurrently
 from replayhub.errors import ReplayHubError, SegmentPrunedError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.placement import COPY_COUNT, Placement
+from replayhub.hub.placement import COPY_COUNT
 from replayhub.hub.repair_plan import HubAvailability, plan_repair
 from replayhub.hub.replica_index import Replica, ReplicaState, split_by_size
 from replayhub.hub.replicas import ReplicaStore
@@ -104,11 +104,9 @@ class Repairer:
         await map_concurrently(complete_upload, overdue, ACQUISITION_CONCURRENCY)
 
     async def _execute_plans(self, replicas: list[Replica], survey: Survey) -> None:
-        own_name, placement = self._node.name, Placement.from_settings(self._node.catalog.settings)
-        silent = placement.weights.keys() - survey.states.keys()
-        absent = silent & self._topology.list_absent_hubs()
+        own_name, placement = self._node.name, self._topology.get_placement()
         accepting = {name for name, state in survey.states.items() if state.is_accepting}
-        availability = HubAvailability(accepting, silent - absent, absent)
+        availability = HubAvailability(accepting, awaited=placement.weights.keys() - survey.states.keys())
         listed = self._node.catalog.look_up(replica.id for replica in replicas).adds
         acquisitions: defaultdict[str, list[Replica]] = defaultdict(list)
         evictions: defaultdict[tuple[str, ...], list[Replica]] = defaultdict(list)

@@ -9,7 +9,6 @@ from replayhub.hub.placement import COPY_COUNT
 class HubAvailability(NamedTuple):
     accepting: Set[str]  # Answered, and have room.
     awaited: Set[str]  # Did not answer, but have been away for less than `repair_delay`.
-    absent: Set[str]  # Away for longer.
 
 
 class RepairPlan(NamedTuple):
@@ -21,8 +20,8 @@ class RepairPlan(NamedTuple):
 def plan_repair(
     own_name: str, ranking: Sequence[str], holders: Set[str], last_partner: str, hubs: HubAvailability
 ) -> RepairPlan:
-    """Plan for a segment whose active hubs rank as `ranking`, and that `holders` were just seen to hold."""
-    homes = [name for name in ranking if name not in hubs.absent][:COPY_COUNT]
+    """Plan for a segment whose present, active hubs rank as `ranking`, and that `holders` were just seen to hold."""
+    homes = ranking[:COPY_COUNT]
     eligible = holders | hubs.accepting | hubs.awaited
     targets = [name for name in ranking if name in eligible][:COPY_COUNT]  # The homes, with substitutes for full ones.
     if len(targets) == COPY_COUNT and holders >= set(targets):

@@ -29,11 +29,12 @@ class Topology:
         self._swept_view = node.database.get_value("swept_view", _View)
         self._availability: dict[str, bool] = {}
 
-    def list_absent_hubs(self) -> set[str]:
-        """Return the hubs that have been away for `repair_delay`. This starts repairs, and never allows a deletion."""
-        return {link.name for link in self._node.links if self._is_absent(link)}
+    def get_placement(self) -> Placement:
+        """Return the placement of the last sweep. A replica may settle only under it, or no sweep would revisit it."""
+        return Placement(self._swept_view.weights if self._swept_view else {})
 
     def _is_absent(self, link: HubLink) -> bool:
+        """Return whether a hub has been away for `repair_delay`. This starts repairs, and never allows a deletion."""
         last_time = link.last_contact_time or self._first_seen_times.setdefault(link.name, get_time())
         return not link.is_up and get_time() - last_time >= self._repair_delay_seconds
 
@@ -52,7 +53,8 @@ class Topology:
         node = self._node
         generations = self._swept_view.generations if self._swept_view else {}
         generations = generations | {link.name: link.state.disk.generation for link in node.links if link.state}
-        weights, absent = Placement.from_settings(node.catalog.settings).weights, self.list_absent_hubs()
+        weights = Placement.from_settings(node.catalog.settings).weights
+        absent = {link.name for link in node.links if self._is_absent(link)}
         present_weights = {name: weight for name, weight in weights.items() if name not in absent}
         return _View(present_weights, generations | {node.name: node.disk.generation})
 

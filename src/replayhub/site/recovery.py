@@ -65,13 +65,12 @@ class SiteRecovery:
         report = max(filter(None, reports.values()), key=lambda report: report.version, default=None)
         # Every record that this site ever showed was stored on two hubs, so on at least one of those just read. That
         # includes its registration: without one, it has handed out nothing.
-        if self._catalog.settings.get(SiteRegistration, self._node.name):
-            await self._restore_cursors(report)
+        was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
+        await self._restore_cursors(report, DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet())
         await self._node.disk.finish_recovery(generation, report.recovery_count if report else 0)
 
-    async def _restore_cursors(self, report: SiteReport | None) -> None:
-        """Treat everything listed as handed. An outdated `committed` only causes redeliveries."""
-        presumed_handed = DotSet(self._catalog.add_positions.copy())
+    async def _restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
+        """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""
         agent_names = sorted(self._cursors.by_agent.keys() | (report.committed_cursors if report else {}))
         async with self._cursors.locks.hold(*agent_names):
             cursors = [self._apply_report(self._cursors.get_or_create(name), report) for name in agent_names]

@@ -76,7 +76,7 @@ class Sessions:
     async def _open_session(self, cursor: Cursor, request: OpenAgent) -> Cursor:
         fenced_ids = cursor.fenced_session_ids
         is_taken_over = cursor.session and request.previous_session not in {None, cursor.session.id}
-        if is_taken_over or request.session in fenced_ids or request.previous_session in fenced_ids:
+        if is_taken_over or request.session in fenced_ids:
             raise self._create_fenced_error(request.agent)
         if request.checkpoint:
             committed = await self._import_checkpoint(request.agent, request.checkpoint)
