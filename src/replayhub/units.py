@@ -55,3 +55,7 @@ def format_size(byte_count: float) -> str:
 
 def format_duration(seconds: float) -> str:
     return _format_quantity(seconds, _SHORT_DURATIONS)
+
+
+def format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"

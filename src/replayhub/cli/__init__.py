@@ -13,11 +13,13 @@ _COMMAND_MODULES = {
     "hub": "hub",
     "init": "init",
     "list": "listing",
+    "prune": "prune",
     "publish": "publish",
     "pull": "pull",
     "site": "site",
     "status": "status",
     "up": "up",
+    "verify": "verify",
 }
 
 

@@ -1,10 +1,147 @@
 """`replayhub hub`."""
 
-import click
+import shlex
+from pathlib import Path
 
+import click
+import msgspec
+
+from replayhub.cli import options
+from replayhub.cli.output import Progress, print_result, require_confirmation
 from replayhub.cli.serve import create_serve_command
+from replayhub.config_files import Size
+from replayhub.deployment.inventory import Address, HubEntry
+from replayhub.errors import InvalidRequestError
+from replayhub.transport.messages.admin import RemoveHub
+from replayhub.units import format_count, parse_size
+
+REQUEST_TIMEOUT_SECONDS = 30.0
+
+
+def _parse_capacity(text: str) -> Size:
+    if capacity := Size(parse_size(text)):
+        return capacity
+    raise InvalidRequestError(f"Expected more than zero, got {text!r}.")
+
+
+def _parse_address(text: str) -> object:
+    try:
+        return msgspec.convert(text, Address)
+    except msgspec.ValidationError:
+        raise InvalidRequestError(f"Expected HOST:PORT, got {text!r:.100}.") from None
+
+
+_ADDRESS = options.ParsedType("host:port", _parse_address)
+_name_argument = click.argument("name", type=options.create_name_type("hub"))
+_reason_option = click.option("--reason", type=options.REASON, default="not given", help="Recorded with the change.")
 
 
 @click.group(name="hub", commands=[create_serve_command("hub")])
 def command() -> None:
     """Run and manage hubs."""
+
+
+@command.command("add")
+@_name_argument
+@options.kit_option
+@click.option("--address", type=_ADDRESS, help="Where others reach the hub. On 127.0.0.1, defaults to the next port.")
+@click.option("--listen", type=_ADDRESS, help="Where the hub listens, if that differs from --address.")
+@click.option("--capacity", type=options.ParsedType("size", _parse_capacity), help="Its placement weight, as in 27TB.")
+@_reason_option
+@options.allow_shrink_option
+@options.json_option
+def add_hub(
+    *,
+    name: str,
+    kit_path: Path,
+    address: str | None,
+    listen: str | None,
+    capacity: Size | None,
+    reason: str,
+    allow_shrink: bool,
+    as_json: bool,
+) -> None:
+    """Add a hub to the running network.
+
+    Writes the hub's directory beside the kit, where ca.key must be. Safe to run again.
+    """
+    from replayhub.client.network import NetworkClient
+    from replayhub.deployment import membership
+
+    client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
+    address = address or membership.select_local_address(client, kit_path.parent, name)
+    hub = HubEntry(name=name, address=address, listen=listen, capacity=capacity)
+    is_new = membership.add_hub(client, kit_path, hub, reason, allow_shrink=allow_shrink)
+    config_path = str(kit_path.parent / name / "hub.toml")
+    print_result(
+        {"name": name, "url": hub.url, "config": config_path, "is_new": is_new},
+        f"{name} is {'now' if is_new else 'already'} a member, at {hub.url}.\n"
+        f"Run it on that host with: replayhub hub serve {shlex.quote(config_path)}",
+        as_json=as_json,
+    )
+
+
+@command.command("remove")
+@_name_argument
+@options.kit_option
+@click.option("--dead", "is_dead", is_flag=True, help="The hub is lost: remove it at once, without draining.")
+@_reason_option
+@options.allow_shrink_option
+@options.yes_option
+@options.create_timeout_option("5min", "the drain to make progress")
+@options.json_option
+def remove_hub(
+    *,
+    name: str,
+    kit_path: Path,
+    is_dead: bool,
+    reason: str,
+    allow_shrink: bool,
+    is_confirmed: bool,
+    timeout_seconds: float,
+    as_json: bool,
+) -> None:
+    """Move a hub's replicas to the others, and remove it.
+
+    The drain continues if this command is interrupted. Run it again to resume waiting.
+    """
+    from replayhub.client.network import NetworkClient
+    from replayhub.deployment import membership
+
+    client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
+    if not membership.is_removed(client, name):
+        request = RemoveHub(name, is_dead, reason, allow_shrink)
+        membership.check_removal(client, request)
+        if not is_confirmed:
+            action = f"Remove {name} and abandon its replicas" if is_dead else f"Drain and remove {name}"
+            require_confirmation(f"{action}? It can never rejoin under this name.")
+        with Progress() as progress:
+            membership.remove_hub(client, request, timeout_seconds, progress.show_message)
+    membership.update_admin_kit(client, kit_path)
+    advice = "'replayhub verify' shows when two copies are restored." if is_dead else "Its process can be stopped."
+    print_result({"name": name, "state": "removed"}, f"{name} is removed. {advice}", as_json=as_json)
+
+
+@command.command("check-stop")
+@_name_argument
+@options.kit_option
+@options.create_timeout_option("60s", "each page of the check")
+@options.json_option
+def check_stop(name: str, kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
+    """Say whether a hub can be stopped now.
+
+    Exits with 1 if a segment would have no reachable copy.
+    """
+    from replayhub.client.network import NetworkClient
+    from replayhub.client.verification import count_unreadable_without
+
+    client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
+    with Progress() as progress:
+        totals = count_unreadable_without(client, name, progress.show_message)
+    text = f"{name} can be stopped: every segment has a copy on another running hub ({totals.checked_count:,} checked)."
+    if totals.fault_count:
+        title = f"Do not stop {name}: {format_count(totals.fault_count, 'segment')} would be unreadable, including:"
+        text = "\n".join([title, *totals.faulty_ids])
+    print_result({"name": name, "is_safe": not totals.fault_count} | msgspec.to_builtins(totals), text, as_json=as_json)
+    if totals.fault_count:
+        raise SystemExit(1)

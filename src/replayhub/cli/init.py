@@ -7,9 +7,10 @@ import click
 from click.core import ParameterSource
 
 from replayhub.cli.options import DIRECTORY, FILE, json_option
-from replayhub.cli.output import format_count, print_result
+from replayhub.cli.output import print_result
 from replayhub.config_files import load_toml
 from replayhub.deployment.inventory import DEFAULT_BASE_PORT, Inventory, create_local_inventory
+from replayhub.units import format_count
 
 MAX_PORT = 65_535
 

@@ -20,8 +20,8 @@ def escape_text(text: str) -> str:
     return "".join(character if character.isprintable() else ascii(character)[1:-1] for character in text)
 
 
-def format_count(count: int, noun: str) -> str:
-    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+def format_problems(problems: Iterable[str]) -> str:
+    return "\n".join(f"Problem: {escape_text(problem)}" for problem in problems) or "No problems."
 
 
 def format_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> str:

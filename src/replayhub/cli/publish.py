@@ -7,8 +7,9 @@ from typing import TYPE_CHECKING
 import click
 
 from replayhub.cli.options import agent_option, create_name_type, create_timeout_option, json_option, kit_option
-from replayhub.cli.output import Progress, escape_text, format_count, print_result
+from replayhub.cli.output import Progress, escape_text, print_result
 from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
+from replayhub.units import format_count
 
 if TYPE_CHECKING:
     from replayhub.client.agent import Agent

@@ -6,10 +6,10 @@ from pathlib import Path
 import click
 
 from replayhub.cli.options import DIRECTORY, agent_option, create_timeout_option, json_option, kit_option, tasks_option
-from replayhub.cli.output import Progress, format_count, print_result
+from replayhub.cli.output import Progress, print_result
 from replayhub.errors import WaitTimeoutError
 from replayhub.store.disk import sync_path
-from replayhub.units import format_size
+from replayhub.units import format_count, format_size
 
 
 @click.command("pull")

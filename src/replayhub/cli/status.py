@@ -9,7 +9,7 @@ from typing import NoReturn
 import click
 
 from replayhub.cli.options import TIMEOUT, create_timeout_option, json_option, kit_option
-from replayhub.cli.output import escape_text, format_table, print_result
+from replayhub.cli.output import format_problems, format_table, print_result
 from replayhub.client.health import NetworkStatus, collect_status
 from replayhub.client.network import NetworkClient
 from replayhub.errors import UnavailableError
@@ -67,8 +67,7 @@ def format_status(status: NetworkStatus) -> str:
         "REJECTED BY,SEGMENT,REASON": _generate_rejection_rows(status),
     }
     sections = [format_table(header.split(","), rows) for header, source in tables.items() if (rows := list(source))]
-    problems = "\n".join(f"Problem: {escape_text(problem)}" for problem in status.problems)
-    return "\n\n".join([*sections, problems or "No problems."])
+    return "\n\n".join([*sections, format_problems(status.problems)])
 
 
 def _format_age(timestamp: float | None, now: float) -> str:

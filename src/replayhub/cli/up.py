@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING, NoReturn
 import click
 
 from replayhub.cli.options import DIRECTORY
-from replayhub.cli.output import escape_text, format_count
+from replayhub.cli.output import escape_text
 from replayhub.errors import ReplayHubError
+from replayhub.units import format_count
 
 if TYPE_CHECKING:
     from replayhub.deployment.local_network import LocalNetwork

@@ -1,5 +1,6 @@
 """Runs one blocking operation for several hubs at once."""
 
+import math
 import queue
 import threading
 from collections.abc import Callable, Collection
@@ -44,8 +45,9 @@ def run_for_each(
     timeout_error: ReplayHubError = UnreachableError(f"No response within {timeout_seconds:g} s.")
     errors = dict.fromkeys(sorted(hub_names), timeout_error)
     for _ in hub_names:
+        wait_seconds = deadline.remaining_seconds
         try:
-            name, outcome = completed.get(timeout=deadline.remaining_seconds)
+            name, outcome = completed.get(timeout=None if math.isinf(wait_seconds) else wait_seconds)
         except queue.Empty:
             break
         if isinstance(outcome, ReplayHubError):

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 
 import msgspec
 
-from replayhub.catalog.settings import Credential
 from replayhub.client.network import NetworkClient, describe_state
 from replayhub.transport.messages.status import HubStatus, ReportedSite, SiteStatus
 from replayhub.units import format_duration
@@ -29,7 +28,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     reports = [ReportedSite(client.site_status, now)] if client.site_status else []
     reports += sorted((report for hub in hubs.values() for report in hub.sites), key=lambda report: report.time)
     latest = {report.status.name: report for report in reports}
-    site_names = {item.name for item in client.settings.get_all(Credential).values() if item.role == "site"}
+    site_names = sorted({*client.list_site_names(), *latest})
     problems = [f"{name} is unreachable. {error}" for name, error in errors.items()]
     problems += [problem for hub in hubs.values() for problem in _find_hub_problems(hub, set(hubs))]
     problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]
@@ -38,9 +37,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
         hubs=[msgspec.structs.replace(hub, sites=[]) for hub in hubs.values()],
         unreachable_hubs={name: str(error) for name, error in errors.items()},
         sites=[latest[name].status for name in sorted(latest)],
-        site_report_times={
-            name: latest[name].time if name in latest else None for name in sorted({*site_names, *latest})
-        },
+        site_report_times={name: latest[name].time if name in latest else None for name in site_names},
         problems=problems,
     )
 

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 import msgspec
 
-from replayhub.catalog.settings import Settings
+from replayhub.catalog.settings import Credential, Settings
 from replayhub.client.connection import SiteConnection
 from replayhub.client.fan_out import Outcomes, run_for_each
-from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError
+from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError, UnreachableError
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import Kit, load_kit
 from replayhub.transport.messages.admin import ListSettings
@@ -29,15 +29,21 @@ def describe_state(status: HubStatus | SiteStatus) -> str:
 
 @dataclass(frozen=True)
 class HubConnection:
-    """Sends idempotent requests to one hub, and retries each for a bounded time while the hub is unavailable."""
-
     name: str
     connection: SiteConnection
 
     def call(self, request: Request[R]) -> R:
+        """Send a query, and retry it until the timeout while the hub is unavailable."""
         if self.connection.channel.kit.role == "agent":
             request = msgspec.structs.replace(request, hub=self.name)
         return self.connection.call(request)
+
+    def send_change(self, request: Request[R]) -> R:
+        """Send an operator's change once. The error of a retry could hide that the first attempt is pending."""
+        try:
+            return self.connection.channel.call(request, self.connection.timeout_seconds)
+        except UnreachableError as error:
+            raise UnreachableError(f"{self.name} may or may not have made the change. {error}") from error
 
 
 class NetworkClient:
@@ -76,6 +82,11 @@ class NetworkClient:
             for setting in settings:
                 self.settings.apply(setting)
         self.urls = {member.name: member.url for member in self.settings.list_members()}
+
+    def list_site_names(self) -> list[str]:
+        return sorted(
+            name for name, credential in self.settings.get_all(Credential).items() if credential.role == "site"
+        )
 
     def check_member(self, name: str) -> None:
         if name not in self.urls:

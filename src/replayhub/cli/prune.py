@@ -1,0 +1,137 @@
+"""`replayhub prune`."""
+
+import datetime
+import itertools
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import TextIO
+
+import click
+import msgspec
+
+from replayhub.cli import options
+from replayhub.cli.output import Progress, print_result, require_confirmation
+from replayhub.client.network import NetworkClient
+from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, wait_for_propagation
+from replayhub.errors import ConflictError, InvalidRequestError
+from replayhub.names import validate_segment_id
+from replayhub.transport.messages.admin import Propagation
+from replayhub.transport.messages.status import SegmentFilter
+from replayhub.units import format_count, format_size, parse_duration
+
+
+def parse_timestamp(text: str) -> float:
+    """Return the Unix time of an ISO 8601 date or time. Without an offset it is UTC, as in `replayhub list`."""
+    try:
+        timestamp = datetime.datetime.fromisoformat(text)
+    except ValueError:
+        raise InvalidRequestError(f"Invalid time {text!r:.100}: write 2026-03-01 or 2026-03-01T14:30+01:00.") from None
+    return timestamp.replace(tzinfo=timestamp.tzinfo or datetime.UTC).timestamp()
+
+
+_TIME = options.ParsedType("time", parse_timestamp)
+_AGE = options.ParsedType("age", lambda text: time.time() - parse_duration(text))
+_SITE, _AGENT = map(options.create_name_type, ("site", "agent"))
+
+
+@click.command("prune")
+@click.argument("segment_ids", metavar="[ID]...", nargs=-1)
+@options.kit_option
+@options.hub_option
+@click.option("--ids-file", type=click.File(encoding="utf-8-sig", errors="replace"), help="More IDs, one per line.")
+@options.tasks_option
+@click.option("--site", "sites", type=_SITE, multiple=True, help="Select only this site. Repeatable.")
+@click.option("--agent", "agents", type=_AGENT, multiple=True, help="Select only this agent name. Repeatable.")
+@click.option("--since", type=_TIME, help="Select only segments saved at or after this ISO 8601 time (default UTC).")
+@click.option("--until", type=_TIME, help="Select only segments saved before this time.")
+@click.option("--older-than", "cutoff_time", type=_AGE, help="Select only segments older than this, as in 30d.")
+@click.option("--reason", type=options.REASON, required=True, help="Recorded permanently, and shown to agents.")
+@click.option("--dry-run", is_flag=True, help="Show the preview and change nothing.")
+@click.option("--expect-count", type=click.IntRange(min=0), help="Do not ask, but fail unless this many are selected.")
+@options.yes_option
+@options.create_timeout_option("60s", "each request")
+@options.json_option
+def command(
+    *,
+    segment_ids: tuple[str, ...],
+    kit_path: Path,
+    hub_name: str | None,
+    ids_file: TextIO | None,
+    tasks: tuple[str, ...],
+    sites: tuple[str, ...],
+    agents: tuple[str, ...],
+    since: float | None,
+    until: float | None,
+    cutoff_time: float | None,
+    reason: str,
+    dry_run: bool,
+    expect_count: int | None,
+    is_confirmed: bool,
+    timeout_seconds: float,
+    as_json: bool,
+) -> None:
+    """Delete segments everywhere, and refuse their IDs permanently.
+
+    Selects the segments that match every selector, shows a preview, and prunes exactly the previewed IDs. An ID that
+    is given without other selectors need not be listed yet.
+    """
+    end_time = min((bound for bound in (until, cutoff_time) if bound is not None), default=None)
+    if since is not None and end_time is not None and since >= end_time:
+        raise click.UsageError("--since must be earlier than --until and --older-than.")
+    segment_filter = SegmentFilter(list(tasks) or None, list(sites) or None, list(agents) or None, since, end_time)
+    explicit_ids = SegmentIdSet(_read_ids(segment_ids, ids_file or ())) if segment_ids or ids_file else None
+    if explicit_ids is None and segment_filter == SegmentFilter():
+        raise click.UsageError("Give a selector: IDs, --task, --site, --agent, --since, --until or --older-than.")
+
+    client, progress = NetworkClient.from_admin_kit(kit_path, timeout_seconds), Progress()
+    hub = client.select_ready_hub(hub_name)
+    plan = PrunePlan(hub, progress.show_message)
+    with progress:
+        if explicit_ids is not None and segment_filter == SegmentFilter():
+            plan.select_ids(explicit_ids)
+        else:
+            plan.select_matches(segment_filter, explicit_ids)
+    count = plan.preview.count
+    click.echo(_format_preview(plan.preview, hub.name), err=as_json)
+    if expect_count not in (None, count):
+        raise ConflictError(f"--expect-count is {expect_count}, but the count is {count}. Nothing was pruned.")
+
+    propagation, summary = Propagation([], []), "Nothing was pruned."
+    if count and not dry_run:
+        if not is_confirmed and expect_count is None:
+            question = f"Prune {format_count(count, 'segment')}? This cannot be undone."
+            require_confirmation(question, f"--expect-count {count} or --yes")
+        with progress:
+            plan.prune_segments(reason)
+        propagation = wait_for_propagation(client, hub.name)
+        summary = f"Pruned {format_count(count, 'segment')}. {_format_propagation(propagation)}"
+    result = (
+        {"hub": hub.name, "dry_run": dry_run} | msgspec.to_builtins(plan.preview) | msgspec.to_builtins(propagation)
+    )
+    print_result(result, summary, as_json=as_json)
+
+
+def _read_ids(arguments: Iterable[str], lines: Iterable[str]) -> Iterator[str]:
+    for text in itertools.chain(arguments, filter(None, map(str.strip, lines))):
+        yield validate_segment_id(text.lower())
+
+
+def _format_counts(counts: Mapping[str, int]) -> str:
+    return ", ".join(f"{name} ({count:,})" for name, count in sorted(counts.items()))
+
+
+def _format_preview(preview: PrunePreview, hub_name: str) -> str:
+    details = {
+        "Tasks": _format_counts(preview.tasks),
+        "Sites": _format_counts(preview.sites),
+        "Not listed, and refused if they arrive": preview.unlisted_count,
+        "Already pruned": preview.already_pruned_count,
+    }
+    title = f"Selected {format_count(preview.count, 'segment')} ({format_size(preview.bytes)}) at {hub_name}."
+    return "\n".join([title, *(f"  {label}: {value}" for label, value in details.items() if value)])
+
+
+def _format_propagation(propagation: Propagation) -> str:
+    names = propagation.lagging_hubs + propagation.lagging_sites
+    return f"Yet to apply it: {', '.join(names)}." if names else "Every hub and site has applied it."

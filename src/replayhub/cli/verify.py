@@ -1,0 +1,42 @@
+"""`replayhub verify`."""
+
+from pathlib import Path
+
+import click
+
+from replayhub.cli.options import create_timeout_option, json_option, kit_option
+from replayhub.cli.output import Progress, format_problems, format_table, print_result
+from replayhub.client.network import NetworkClient
+from replayhub.client.verification import Verification, verify_network
+from replayhub.units import format_count
+
+
+@click.command("verify")
+@kit_option
+@create_timeout_option("60s", "each page of a check")
+@json_option
+def command(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
+    """Audit every catalog, hash every replica and count copies.
+
+    Exits with 1 if a promise is at risk. The network stays in service meanwhile.
+    """
+    with Progress() as progress:
+        verification = verify_network(NetworkClient.from_admin_kit(kit_path, timeout_seconds), progress.show_message)
+    print_result(verification, _format_verification(verification), as_json=as_json)
+    if verification.problems:
+        raise SystemExit(1)
+
+
+def _format_verification(verification: Verification) -> str:
+    rows = [
+        (name, hub.records.checked_count, hub.records.fault_count, hub.replicas.checked_count, hub.replicas.fault_count)
+        for name, hub in verification.hubs.items()
+    ]
+    lines = [
+        format_table(("HUB", "RECORDS", "DAMAGED", "REPLICAS", "DAMAGED"), rows),
+        "",
+        f"Counted the copies of {format_count(verification.copies.checked_count, 'segment')}.",
+        *(f"Under-replicated: {segment_id}" for segment_id in verification.copies.faulty_ids),
+        format_problems(verification.problems),
+    ]
+    return "\n".join(lines)

@@ -1,0 +1,114 @@
+"""Selects the segments of a prune, and prunes exactly those."""
+
+import contextlib
+import itertools
+import time
+from collections.abc import Callable, Iterable, Iterator
+from typing import cast
+
+import apsw
+import msgspec
+
+from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
+from replayhub.client.listing import iterate_segments
+from replayhub.client.network import HubConnection, NetworkClient
+from replayhub.errors import UnavailableError
+from replayhub.transport.messages.admin import GetPrunePropagation, LookUpSegments, Propagation, PruneSegments
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
+from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter, SegmentPage
+
+PROPAGATION_TIMEOUT_SECONDS = 2.0
+
+
+class PrunePreview(msgspec.Struct):
+    count: int = 0  # All selected IDs, including the unlisted and already pruned ones.
+    bytes: int = 0
+    tasks: dict[str, int] = {}  # Segment counts by name, as in `sites`.
+    sites: dict[str, int] = {}
+    unlisted_count: int = 0
+    already_pruned_count: int = 0
+
+    def add_segment(self, entry: SegmentEntry) -> None:
+        self.count += 1
+        self.bytes += entry.size
+        self.tasks[entry.task] = self.tasks.get(entry.task, 0) + 1
+        self.sites[entry.site] = self.sites.get(entry.site, 0) + 1
+
+
+class SegmentIdSet:
+    """A set in a temporary database, which SQLite moves to disk once it outgrows the page cache."""
+
+    def __init__(self, segment_ids: Iterable[str] = ()) -> None:
+        self._database = apsw.Connection("")
+        self._database.execute("CREATE TABLE ids (id TEXT PRIMARY KEY) WITHOUT ROWID; BEGIN")
+        for segment_id in segment_ids:
+            self.add_id(segment_id)
+
+    def __contains__(self, segment_id: str) -> bool:
+        return bool(self._database.execute("SELECT 1 FROM ids WHERE id = ?", (segment_id,)).fetchall())
+
+    def add_id(self, segment_id: str) -> bool:
+        """Return whether `segment_id` is new."""
+        self._database.execute("INSERT OR IGNORE INTO ids VALUES (?)", (segment_id,))
+        return bool(self._database.changes())
+
+    def iterate_batches(self) -> Iterator[list[str]]:
+        segment_ids = (cast("str", row[0]) for row in self._database.execute("SELECT id FROM ids"))
+        while batch := list(itertools.islice(segment_ids, MAX_BATCH_ID_COUNT)):
+            yield batch
+
+
+class PrunePlan:
+    """The IDs are fixed when they are selected, so a segment that is saved after the preview is never pruned."""
+
+    def __init__(self, hub: HubConnection, show_progress: Callable[[str], None]) -> None:
+        self.preview = PrunePreview()
+        self._hub = hub
+        self._show_progress = show_progress
+        self._segment_ids = SegmentIdSet()
+
+    def select_ids(self, segment_ids: SegmentIdSet) -> None:
+        """Select `segment_ids`, whether or not the hub lists them."""
+        self._segment_ids = segment_ids
+        for batch in segment_ids.iterate_batches():
+            lookup = self._hub.call(LookUpSegments(batch))
+            for entry in lookup.live:
+                self.preview.add_segment(entry)
+            self.preview.count += len(batch) - len(lookup.live)
+            self.preview.already_pruned_count += len(lookup.pruned_ids)
+            self.preview.unlisted_count += len(batch) - len(lookup.live) - len(lookup.pruned_ids)
+            self._show_progress(f"Looked up {self.preview.count:,} IDs")
+
+    def select_matches(self, segment_filter: SegmentFilter, candidate_ids: SegmentIdSet | None) -> None:
+        """Select the listed segments that match `segment_filter` and, unless it is None, are in `candidate_ids`."""
+
+        def fetch_page(request: ListSegments) -> SegmentPage:
+            self._show_progress(f"Searching the catalog: {self.preview.count:,} matches")
+            return self._hub.call(request)
+
+        for entry in iterate_segments(fetch_page, ListSegments(segment_filter)):
+            if (candidate_ids is None or entry.id in candidate_ids) and self._segment_ids.add_id(entry.id):
+                self.preview.add_segment(entry)
+
+    def prune_segments(self, reason: str) -> None:
+        """R2: the hub answers each request only once its records are on two hubs, so on return all are in effect."""
+        pruned_count = 0
+        for batch in self._segment_ids.iterate_batches():
+            summary = f"{pruned_count:,} of {self.preview.count:,} segments are confirmed as pruned."
+            self._show_progress(summary)
+            try:
+                self._hub.send_change(PruneSegments(batch, reason))
+            except UnavailableError as error:
+                raise UnavailableError(f"{summary} The next batch failed: {error} Run the command again.") from error
+            pruned_count += len(batch)
+
+
+def wait_for_propagation(client: NetworkClient, hub_name: str) -> Propagation:
+    """Return the nodes that are not known to have applied the prunes of `hub_name` after a short wait."""
+    deadline = Deadline(PROPAGATION_TIMEOUT_SECONDS)
+    propagation = Propagation(sorted(client.urls.keys() - {hub_name}), client.list_site_names())
+    with contextlib.suppress(UnavailableError):  # The prune stays in effect if the hub stops now.
+        while (propagation.lagging_hubs or propagation.lagging_sites) and deadline.remaining_seconds:
+            time.sleep(FIRST_RETRY_SECONDS)
+            propagation = client.probe_hub(hub_name, GetPrunePropagation())
+    return propagation

@@ -1,0 +1,143 @@
+"""Adds hubs to a running network and removes them. Each operation resumes when it is repeated."""
+
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+
+from replayhub.catalog.settings import Credential, HubMember, Settings
+from replayhub.client.connection import Deadline
+from replayhub.client.network import NetworkClient
+from replayhub.config_files import read_text
+from replayhub.deployment.certificates import KeyPair
+from replayhub.deployment.config import NodeDirectory, parse_address
+from replayhub.deployment.inventory import HubEntry
+from replayhub.deployment.provision import AUTHORITY_KEY_NAME, Network, write_hub_directory, write_kit
+from replayhub.errors import ConfigurationError, ConflictError, UnavailableError, WaitTimeoutError
+from replayhub.store.data_directory import initialize_data_directory
+from replayhub.store.disk import sync_path
+from replayhub.transport.kit import load_kit
+from replayhub.transport.messages.admin import AddHub, RemoveHub
+from replayhub.transport.messages.status import HubStatus
+from replayhub.transport.tokens import create_token, hash_token
+from replayhub.units import format_count, format_size
+
+DRAIN_POLL_SECONDS = 0.25
+
+
+def select_local_address(client: NetworkClient, network_directory: Path, name: str) -> str:
+    """Return the address that `name` already has, or else the port after all others of a loopback network."""
+    if member := client.settings.get(HubMember, name):
+        return member.url.removeprefix("https://")
+    urls = [member.url for member in client.settings.get_all(HubMember).values()]
+    urls += [url for path in network_directory.glob("*/agent.toml") for url in load_kit(path).urls.values()]
+    addresses = [parse_address(url.removeprefix("https://")) for url in urls]
+    if any(host != "127.0.0.1" for host, _ in addresses):
+        raise ConfigurationError(f"Pass --address HOST:PORT, at which sites and other hubs will reach {name}.")
+    return f"127.0.0.1:{max(port for _, port in addresses) + 1}"
+
+
+def add_hub(client: NetworkClient, kit_path: Path, hub: HubEntry, reason: str, *, allow_shrink: bool) -> bool:
+    """Write the directory of `hub` beside the kit, and make it a member. Return False if it already was one."""
+    parse_address(hub.get_listen_address())
+    member = client.settings.get(HubMember, hub.name)
+    is_new = not (member and member.state == "active" and member.url == hub.url)
+    if is_new:
+        if client.settings.get(Credential, hub.name):
+            raise ConflictError(f"The name {hub.name} is or was in use. Choose another one.")
+        if hub.url in client.urls.values():
+            raise ConflictError(f"Another hub already has the address {hub.address}.")
+        # The token is durable before the network accepts it, so an interruption leaves no member that cannot start.
+        directory = NodeDirectory(kit_path.parent / hub.name)
+        if not directory.path.exists():
+            _create_hub_directory(client, directory.path, hub)
+        token_hash = hash_token(_load_token(client, directory, hub))
+        request = AddHub(hub.name, hub.url, token_hash, hub.capacity and int(hub.capacity), reason, allow_shrink)
+        _send_change(client, request)
+        client.urls[hub.name] = hub.url
+    update_admin_kit(client, kit_path)
+    return is_new
+
+
+def _create_hub_directory(client: NetworkClient, path: Path, hub: HubEntry) -> None:
+    """Create `path` atomically."""
+    kit, token = client.kit, create_token()
+    authority = KeyPair(kit.ca_certificate, read_text(path.parent / AUTHORITY_KEY_NAME))
+    member = HubMember(name=hub.name, url=hub.url, capacity_bytes=hub.capacity and int(hub.capacity))
+    credential = Credential(name=hub.name, role="hub", token_hashes=(hash_token(token),))
+    network = Network(kit.network_id, kit.ca_certificate, [*client.settings.list_settings(), member, credential])
+    with tempfile.TemporaryDirectory(prefix=".", dir=path.parent) as temporary_directory:
+        staged = NodeDirectory(Path(temporary_directory, hub.name))
+        write_hub_directory(staged.path, network, hub, token, authority)
+        initialize_data_directory(staged.data_path, needs_recovery=True)  # R12: it catches up before it answers.
+        sync_path(staged.path)
+        staged.path.rename(path)
+    sync_path(path.parent)
+
+
+def _load_token(client: NetworkClient, directory: NodeDirectory, hub: HubEntry) -> str:
+    identity = directory.load_identity()
+    member = Settings(identity.settings).get(HubMember, hub.name)
+    if (identity.network_id, identity.name, member and member.url) != (client.kit.network_id, hub.name, hub.url):
+        raise ConfigurationError(
+            f"{directory.path} is not the directory of {hub.name} at {hub.address} in this network, and credentials "
+            "are never overwritten. Move it elsewhere."
+        )
+    return read_text(directory.token_path).strip()
+
+
+def is_removed(client: NetworkClient, name: str) -> bool:
+    member = client.settings.get(HubMember, name)
+    return member is not None and member.state == "removed"
+
+
+def check_removal(client: NetworkClient, request: RemoveHub) -> None:
+    """Refuse to declare a running hub dead, even if its peers cannot reach it, or to drain one that is down."""
+    is_running = _find_status(client, request.name) is not None
+    if request.is_dead and is_running:
+        raise ConflictError(f"{request.name} still answers. Stop it, or remove it without --dead so that it drains.")
+    if not request.is_dead and not is_running:
+        raise ConflictError(f"{request.name} is unreachable and cannot drain. Start it, or pass --dead if it is lost.")
+
+
+def remove_hub(
+    client: NetworkClient, request: RemoveHub, timeout_seconds: float, show_progress: Callable[[str], None]
+) -> None:
+    """Return once the hub is no member. Raise WaitTimeoutError if it drains nothing for `timeout_seconds`."""
+    _send_change(client, request)
+    name, deadline, previous_bytes = request.name, Deadline(timeout_seconds), None
+    # R13: unless the hub is declared dead, a peer removes it only once it has no replica and two members hold its
+    # records. So the removal, and not a count of zero replicas, is the evidence that it may be stopped.
+    while not is_removed(client, name):
+        if not deadline.remaining_seconds:
+            raise WaitTimeoutError(
+                f"{name} made no progress for {timeout_seconds:g} s, and is still leaving. Keep it running, check "
+                "'replayhub status' for hubs that are full or down, and run this command again."
+            )
+        if not request.is_dead and (status := _find_status(client, name)):
+            remainder = f"{format_count(status.replica_count, 'replica')} ({format_size(status.replica_bytes)})"
+            show_progress(f"Draining {name}: {remainder} left")
+            if status.replica_bytes != previous_bytes:
+                deadline, previous_bytes = Deadline(timeout_seconds), status.replica_bytes
+        time.sleep(DRAIN_POLL_SECONDS)
+        client.discover_members()
+
+
+def update_admin_kit(client: NetworkClient, kit_path: Path) -> None:
+    """Store the present members in the kit, so that it still works once all of the original hubs are replaced."""
+    if client.urls != client.kit.urls:
+        write_kit(kit_path.resolve(), msgspec.structs.replace(client.kit, urls=client.urls))
+
+
+def _send_change(client: NetworkClient, request: AddHub | RemoveHub) -> None:
+    """R12: the hub need not be ready, because a recovering hub may be waiting for this very change."""
+    client.connect_to_hub(client.rank_hubs(excluded_name=request.name)[0].name).send_change(request)
+
+
+def _find_status(client: NetworkClient, name: str) -> HubStatus | None:
+    try:
+        return client.fetch_status(name)
+    except UnavailableError:
+        return None
