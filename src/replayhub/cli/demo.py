@@ -7,8 +7,9 @@ import tempfile
 from pathlib import Path
 
 import click
-import msgspec
 
+from replayhub.cli.options import ParsedType, json_option
+from replayhub.cli.output import format_json, print_result
 from replayhub.demo.html_report import render_page
 from replayhub.demo.plan import DemoPlan, create_plan
 from replayhub.demo.progress import ProgressDisplay
@@ -16,6 +17,8 @@ from replayhub.demo.report import Report, create_report, format_summary
 from replayhub.demo.scenario import run_scenario
 from replayhub.errors import ConfigurationError, ReplayHubError
 from replayhub.units import parse_duration
+
+_DURATION = ParsedType("duration", parse_duration)
 
 
 @click.command("demo", context_settings={"show_default": True})
@@ -29,21 +32,28 @@ from replayhub.units import parse_duration
 @click.option("--hubs", "hub_count", type=click.IntRange(3, 32), default=6, help="Number of hubs.")
 @click.option("--sites", "site_count", type=click.IntRange(2, 200), default=4, help="Number of sites.")
 @click.option("--agents", "agent_count", type=click.IntRange(2, 1000), show_default="2 per site", help="Total agents.")
-@click.option("--duration", metavar="TIME", show_default="24 round intervals", help="How long agents learn, as in 90s.")
+@click.option(
+    "--duration",
+    "duration_seconds",
+    type=_DURATION,
+    show_default="24 round intervals",
+    help="How long agents learn, as in 90s.",
+)
 @click.option(
     "--round-interval",
-    metavar="TIME",
-    show_default="2s, or longer with over 4 agents per core",
+    "round_seconds",
+    type=_DURATION,
+    show_default="2s, or longer to suit this machine",
     help="Length of a round at a fast site. Slow sites take four times as long.",
 )
-@click.option("--json", "as_json", is_flag=True, help="Print the report as JSON.")
+@json_option
 def command(
     output_directory: Path,
     hub_count: int,
     site_count: int,
     agent_count: int | None,
-    duration: str | None,
-    round_interval: str | None,
+    duration_seconds: float | None,
+    round_seconds: float | None,
     as_json: bool,
 ) -> None:
     """Run learning agents on a local network, and check the promises.
@@ -51,13 +61,7 @@ def command(
     Starts hubs, sites and agents on this machine, kills and restarts a hub midway, and writes a report.
     Exits with status 1 if a promise broke.
     """
-    plan = create_plan(
-        hub_count,
-        site_count,
-        agent_count or 2 * site_count,
-        None if duration is None else parse_duration(duration),
-        None if round_interval is None else parse_duration(round_interval),
-    )
+    plan = create_plan(hub_count, site_count, agent_count or 2 * site_count, duration_seconds, round_seconds)
     log_directory = output_directory / "logs"
     try:
         log_directory.mkdir(parents=True, exist_ok=True)
@@ -65,11 +69,10 @@ def command(
         raise ConfigurationError(f"Cannot create {log_directory}: {error.strerror}. Change --output.") from error
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     report = _run_demo(plan, log_directory)
-    report_json = msgspec.json.format(msgspec.json.encode(report))
-    (output_directory / "report.json").write_bytes(report_json + b"\n")
+    (output_directory / "report.json").write_text(format_json(report) + "\n", encoding="utf-8")
     page_path = output_directory / "report.html"
     page_path.write_text(render_page(report), encoding="utf-8")
-    click.echo(report_json if as_json else f"\n{format_summary(report)} Report: {page_path}")
+    print_result(report, f"\n{format_summary(report)} Report: {page_path}", as_json=as_json)
     sys.exit(0 if report.passed else 1)
 
 

@@ -36,10 +36,11 @@ class TimeChart:
         for index in range(int(max_time / time_interval) + 1):
             x, _ = self._project_point(index * time_interval, 0)
             self._add_text(x, BOTTOM + 20, f"{index * time_interval:g} s", "middle")
-        for fault in faults:
+        for index, fault in enumerate(faults):
             x, _ = self._project_point(fault.time, 0)
-            self._elements.append(f'<path d="M{x} {TOP - 6}V{BOTTOM}" stroke="#4a5565" stroke-dasharray="4"/>')
-            self._add_text(x, TOP - 12, fault.description, "middle")
+            label_y = TOP - 10 - 15 * (index % 2)  # Adjacent labels would overlap on one line.
+            self._elements.append(f'<path d="M{x} {label_y + 4}V{BOTTOM}" stroke="#4a5565" stroke-dasharray="4"/>')
+            self._add_text(x, label_y, fault.description, "middle")
 
     def add_line(self, label: str, points: Points) -> None:
         coordinates = " ".join("{},{}".format(*self._project_point(*point)) for point in points)

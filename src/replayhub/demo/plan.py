@@ -1,5 +1,6 @@
 """The size and the fixed schedule of a demo."""
 
+import math
 import os
 
 import msgspec
@@ -34,6 +35,13 @@ def count_usable_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
+def _choose_round_seconds(site_count: int, agent_count: int) -> float:
+    """Return a round length at which the demo needs about half of the usable cores."""
+    cpu_seconds_per_segment = 0.3 + 0.015 * site_count + 0.002 * agent_count  # Training, downloads and deliveries.
+    segments_per_round = agent_count * (1 + 1 / FAST_ROUNDS_PER_SLOW_ROUND) / 2
+    return max(2, math.ceil(2 * cpu_seconds_per_segment * segments_per_round / count_usable_cores()))
+
+
 def create_plan(
     hub_count: int,
     site_count: int,
@@ -43,7 +51,7 @@ def create_plan(
 ) -> DemoPlan:
     """Spread the agents over the sites, of which every second one is fast, and stagger their rounds."""
     if round_seconds is None:
-        round_seconds = max(2.0, agent_count / count_usable_cores() / 2)  # Leaves most of the CPU time to the nodes.
+        round_seconds = _choose_round_seconds(site_count, agent_count)
     if round_seconds < 0.1:
         raise InvalidRequestError(f"--round-interval must be at least 0.1s, not {round_seconds:g}s.")
     slow_round_seconds = FAST_ROUNDS_PER_SLOW_ROUND * round_seconds

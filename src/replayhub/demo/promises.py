@@ -62,7 +62,7 @@ class PromiseChecker:
             ),
             _create_result(
                 "P2 No loss",
-                "each had a copy while a hub was down, and reached every other agent intact",
+                "none was lost in the outage, and each reached every other agent intact",
                 [*self._find_missing_copies(1, 0), *self._find_missing_deliveries()],
             ),
             _create_result(

@@ -13,6 +13,7 @@ from replayhub.demo.records import (
     AgentFailure,
     CopyCount,
     Evaluation,
+    Exchange,
     Fault,
     History,
     ListingTracker,
@@ -101,7 +102,12 @@ class _Scenario:
         """Let the agents receive the last segments. A check that still fails at the limit is a broken promise."""
         self._observe_until(self._plan.duration_seconds)
         self._display.print_event(self._get_time(), "waiting for the last deliveries")
-        self._observe_until(self._get_time() + CONVERGENCE_LIMIT_SECONDS, self._is_outcome_final)
+        # On an overloaded machine the rounds end late, so the limit counts from the latest exchange.
+        deadline = self._get_time() + CONVERGENCE_LIMIT_SECONDS
+        while self._get_time() < deadline and not self._is_outcome_final():
+            self._observe_until(self._get_time() + POLL_SECONDS)
+            for exchange in self._history.get_records(Exchange)[-1:]:
+                deadline = max(deadline, exchange.time + CONVERGENCE_LIMIT_SECONDS)
 
     def _is_outcome_final(self) -> bool:
         self._count_copies(required_count=2)
