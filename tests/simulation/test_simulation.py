@@ -1,0 +1,45 @@
+"""The promises hold in simulation, runs are reproducible, and the simulator notices violations."""
+
+import logging
+import os
+import subprocess
+import sys
+
+import pytest
+
+from tests.mutants import MUTANTS, PACKAGE_DIRECTORY, apply_mutant, create_mutant_environment
+from tests.simulation.world import run_simulation
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+def run_simulator(environment, *options):
+    command = [sys.executable, "-m", "tests.simulation", "--workers=1", *options]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("seed", range(200))
+def test_promises_hold_under_faults(seed, caplog):
+    caplog.set_level(logging.CRITICAL)
+    assert run_simulation(seed)["R11: hub starts"] > 0
+
+
+def test_a_seed_reproduces_a_run_in_another_process():
+    outputs = [run_simulator({**os.environ, "PYTHONHASHSEED": value}, "--count=2").stdout for value in "12"]
+    assert '"steps"' in outputs[0]
+    assert outputs[0] == outputs[1]
+
+
+@pytest.mark.parametrize("rule", MUTANTS)
+def test_mutant_applies_to_the_present_source(rule):
+    source = (PACKAGE_DIRECTORY / MUTANTS[rule].path).read_text()
+    mutated_source = apply_mutant(MUTANTS[rule], source)
+    compile(mutated_source, rule, "exec")
+    assert mutated_source != source
+
+
+@pytest.mark.parametrize(("rule", "expected_violation"), [("R2", "R2: "), ("R4", "P1: ")])
+def test_simulator_catches_mutant(rule, expected_violation, tmp_path):
+    result = run_simulator(create_mutant_environment(rule, tmp_path), "--count=5", "--stop-at-failure")
+    assert result.returncode == 1
+    assert expected_violation in result.stdout
