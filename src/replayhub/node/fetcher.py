@@ -74,6 +74,7 @@ class SegmentFetcher:
                     self._cache.files.create_incoming(segment_id, download.size) as incoming,
                     contextlib.aclosing(self._read_resumably(segment_id, link, download)) as chunks,
                 ):
+                    await self._cache.make_room(0)  # Concurrent downloads may have counted on the same room.
                     await incoming.receive(chunks)
                     await self._cache.insert(incoming)
         except InvalidRequestError as error:
