@@ -10,7 +10,7 @@ from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
-from replayhub.segment.header import SegmentHeader
+from replayhub.segment.header import SegmentHeader, validate_size
 from replayhub.store.files import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload
@@ -73,6 +73,7 @@ class ReplicaStore:
 
     @contextlib.asynccontextmanager
     async def create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
+        validate_size(upload.size)
         self._node.catalog.check_not_pruned(upload.id)
         async with self._reserve_space(upload.size), self._files.create_incoming(upload.id, upload.size) as incoming:
             yield incoming
