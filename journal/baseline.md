@@ -1,0 +1,66 @@
+# The baseline
+
+Later versions are measured against commit **`fa9fa863d1747aa44e235eb97894406883e55c76`**: the first complete round
+exchange, before any tuning. [benchmarks/README.md](../benchmarks/README.md) defines the figures.
+
+## Set-ups
+
+| | Small segments | Large segments | Separate machines |
+|---|---|---|---|
+| Hubs, sites, agents | 6, 40, 150 | 3, 4, 15 | 3, 4, 15 |
+| Segment size, rounds an hour | 100 kB, 42,000 | 40 MB, 6,000 | 40 MB, 3,000 |
+| Virtual machines (AMD EPYC) | 1 with 32 cores and one ext4 disk | the same | 7 with 4 cores, one for each node |
+| Link from site to hub | loopback | loopback | 20 ms round trip, capped at 1 Gbit/s, tunnelled, MTU 60,000 |
+
+```sh
+python -m benchmarks.rounds local --segment-size 100kB --rounds-per-hour 42000 \
+    --warmup 5s --duration 15s --timeout 20s --runs 6
+python -m benchmarks.rounds local --hubs 3 --sites 4 --agents 15 --rounds-per-hour 6000 \
+    --warmup 5s --duration 10s --timeout 12s --runs 6
+# With seeds 1 to 3, each followed by `host` on every machine:
+python -m benchmarks.rounds prepare plan --hub-hosts h1,h2,h3 --site-hosts s1,s2,s3,s4 \
+    --hubs 3 --sites 4 --agents 15 --duration 100s --timeout 20s --seed 1
+```
+
+## Figures
+
+Times are in milliseconds, as p50 / p99. No run was void and no round was unfinished. **Only the first column has
+1,000 rounds; the p99 of the others is provisional.**
+
+| | Small segments | Large segments | Separate machines |
+|---|---|---|---|
+| Timed rounds | 1,060 | 95 | 249 |
+| **Round turnaround** | 64 / **128** | 349 / **636** | 1,342 / **3,272** |
+| p99 of the best and worst run | 102, 146 | 486, 636 | 3,272, 3,505 |
+| (a) saved | 63 / 121 | 349 / 636 | 1,342 / 3,272 |
+| (b) handed | 21 / 117 | 0 / 22 | 12 / 33 |
+| Turnaround at fast sites | 59 / 114 | 343 / 632 | 1,294 / 3,001 |
+| Turnaround at slow sites | 70 / 140 | 377 / 636 | 1,358 / 3,384 |
+| Pull and commit | 34 / 122 | 17 / 539 | 38 / 2,520 |
+| Start delay | 0.1 / 0.8 | 0.2 / 0.5 | 0.2 / 0.6 |
+| Saved to listed | 58 / 136 | 48 / 101 | 44 / 314 |
+| Plain 40 MB TCP transfer | 21 / 50 | 17 / 33 | 904 / 2,322 |
+| Number of plain transfers | 48 | 30 | 150 |
+| WAN bytes per unique byte, worst site | 1.001 | 1.000 | 1.087 |
+| Verified deliveries | 170,394 | 1,816 | 3,766 |
+
+## What they show
+
+- With 40 MB segments, saving is the whole turnaround: (b) stays near 30 ms. On loopback the median save takes
+  20 times as long as a plain transfer, with all seven nodes writing to one disk.
+- A learner that exhausts `pull()` waits far longer than (b): 2.5 s at p99 on separate machines. A pull covers every
+  listed segment, so the likely cause is waiting for those that are still downloading.
+- On separate machines the worst site downloaded 8.7% more than the unique bytes. The cause was not investigated.
+- On separate machines p99 turnaround is 1.4 times that of the plain transfer, but that ratio is optimistic. 40 MB
+  takes 320 ms at 1 Gbit/s, and the plain transfer's median was 904 ms. It includes TCP slow start, and shares the
+  tunnel with the load. The idle link was not measured.
+
+Not measured: 40 sites with 40 MB segments, any failure, saved-to-readable lag, upload latency during catch-up, and
+the time to restore two copies.
+
+## Choices in the harness
+
+An agent cannot know during a run what other hosts have saved. A channel between the hosts would tell it, but would
+fail in the partitions that the benchmark should measure. Trusting the end of a pull would reward a system that lists
+segments late. Instead each agent pulls until it has everything *scheduled* 5 s before its round ended, which is a
+superset of what was *saved* by then, and the report selects the required deliveries afterwards.
