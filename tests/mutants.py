@@ -19,6 +19,12 @@ class Mutant(NamedTuple):
 
 MUTANTS = {
     "R1": Mutant(
+        "Every hub process uses the same origin",
+        "hub/author.py",
+        "environment.random.getrandbits(ORIGIN_BITS)",
+        "1",
+    ),
+    "R1-restart": Mutant(
         "A hub derives its origin from its name",
         "hub/author.py",
         "environment.random.getrandbits(ORIGIN_BITS)",
@@ -43,6 +49,15 @@ MUTANTS = {
         "self._volume.delete_files(statuses)",
     ),
     "R6": Mutant(
+        "A hub evicts a replica that is not at home without any vouch",
+        "hub/repair.py",
+        "        await self._index.record_attempts(settled, unsettled)",
+        "        ids = [row.id for row in unsettled if own_name not in placement.select_homes(row.id)]\n"
+        "        with self._replicas.mark_for_eviction(ids) as nonce:\n"
+        "            await self._replicas.evict(ids, nonce)\n"
+        "        await self._index.record_attempts(settled, unsettled)",
+    ),
+    "R6-hash": Mutant(
         "A hub vouches for a replica without hashing it",
         "hub/replicas.py",
         " if await self.verify_replica(item)]",
@@ -73,6 +88,12 @@ MUTANTS = {
         "]",
     ),
     "R12": Mutant(
+        "A hub with an old disk answers clients at once",
+        "hub/hub.py",
+        "return self.readiness.describe_obstacle()",
+        "return None",
+    ),
+    "R12-majority": Mutant(
         "A hub recovers from a majority instead of from every member",
         "hub/readiness.py",
         "lambda: not self.list_awaited_hubs() or",

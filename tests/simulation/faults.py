@@ -145,6 +145,22 @@ class FaultInjector:
             machine.replace_disk()
             await self._restart_later(machine)
 
+    async def inject_wipe_of_isolated_pair(self):
+        """Let two hubs create records that only they hold, then wipe one while the other stays unreachable."""
+        wiped, other = self._generator.sample(self._world.hubs, 2)
+        dropped_pairs = self._world.network.dropped_pairs
+
+        def list_pairs(*inside):
+            pairs = itertools.permutations(self._world.hubs, 2)
+            return [(first.name, second.name) for first, second in pairs if (first in inside) != (second in inside)]
+
+        await self._cut_links("partial partition", dropped_pairs, list_pairs(wiped, other))
+        if self._begin_loss(wiped):
+            self._record("wiped disk", wiped.name)
+            wiped.replace_disk()
+            wiped.start()
+            await self._cut_links("partial partition", dropped_pairs, list_pairs(other))
+
     async def inject_restore(self):
         machine = self._choose_machine()
         if machine.backup is None or self._generator.random() < 0.5:

@@ -124,6 +124,7 @@ class Catalog(CatalogView):
     def _apply_adds(self, transaction: Transaction, adds: dict[int, Add]) -> None:
         ids = {position: add.id for position, add in adds.items()}
         known = self.look_up(ids.values(), transaction, skip_damaged_adds=True)
+        listed_ids = known.adds.keys() | {segment_id for segment_id, _ in known.damaged_adds}
         first_adds: dict[str, Add] = {}
         index_entries, pruned_positions, duplicate_positions = [], [], []
         for position, segment_id in ids.items():
@@ -131,7 +132,7 @@ class Catalog(CatalogView):
                 pruned_positions.append(position)
             elif position not in known.adds.get(segment_id, ()):
                 index_entries.append((segment_id, position))
-                if segment_id in known.adds or segment_id in first_adds:
+                if segment_id in listed_ids or segment_id in first_adds:
                     duplicate_positions.append(position)
                 else:
                     first_adds[segment_id] = adds[position]
@@ -139,27 +140,26 @@ class Catalog(CatalogView):
         rows.write_gaps(transaction, pruned_positions)
         rows.insert_index_entries(transaction, index_entries)
         rows.mark_duplicates(transaction, duplicate_positions)
-        self._adjust_totals(transaction, list(first_adds.values()), sign=1)
+        self._adjust_totals(transaction, len(first_adds), sum(add.size for add in first_adds.values()))
         for listener in self.add_listeners:
             listener(transaction, list(first_adds.values()))
 
     def _apply_prunes(self, transaction: Transaction, ids_by_position: dict[int, list[str]]) -> None:
         entries = [(segment_id, position) for position, ids in ids_by_position.items() for segment_id in ids]
         segment_ids = [segment_id for segment_id, _ in entries]
-        live = self.look_up(segment_ids, transaction, skip_damaged_adds=True).adds
+        known = self.look_up(segment_ids, transaction, skip_damaged_adds=True)
         rows.insert_index_entries(transaction, entries)
         # Collection. The prune record and its index entries stay for ever and commit together with this deletion, so
         # the ID is refused without the add, whichever node or backup offers it again (R8).
-        collected = [(segment_id, position) for segment_id, adds in live.items() for position in adds]
-        rows.delete_index_entries(transaction, collected)
+        collected = [(segment_id, position) for segment_id, adds in known.adds.items() for position in adds]
+        rows.delete_index_entries(transaction, collected + known.damaged_adds)
         rows.write_gaps(transaction, [position for _, position in collected])
-        self._adjust_totals(transaction, [next(iter(adds.values())) for adds in live.values()], sign=-1)
+        sizes = {segment_id: 0 for segment_id, _ in known.damaged_adds}  # Unknown, so `live_bytes` stays too high.
+        sizes.update((segment_id, add.size) for segment_id, adds in known.adds.items() for add in adds.values())
+        self._adjust_totals(transaction, -len(sizes), -sum(sizes.values()))
         for listener in self.prune_listeners:
             listener(transaction, segment_ids)
 
-    def _adjust_totals(self, transaction: Transaction, adds: list[Add], sign: int) -> None:
+    def _adjust_totals(self, transaction: Transaction, count: int, byte_count: int) -> None:
         totals = self.get_totals(transaction)
-        byte_count = sum(add.size for add in adds)
-        transaction.set_value(
-            "catalog_totals", Totals(totals.live_count + sign * len(adds), totals.live_bytes + sign * byte_count)
-        )
+        transaction.set_value("catalog_totals", Totals(totals.live_count + count, totals.live_bytes + byte_count))

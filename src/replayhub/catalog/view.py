@@ -34,6 +34,7 @@ class Lookup:
 
     adds: dict[str, dict[int, Add]] = field(default_factory=dict)  # For each live ID, its adds by position.
     prunes: dict[str, Prune] = field(default_factory=dict)
+    damaged_adds: list[tuple[str, int]] = field(default_factory=list)  # With `skip_damaged_adds`: IDs and positions.
 
 
 class CatalogView:
@@ -131,7 +132,9 @@ class CatalogView:
             if prune := prunes.get(position):
                 if prune.contains(bytes.fromhex(segment_id)):
                     result.prunes[segment_id] = prune
-            elif (body := add_bodies.get(position)) and (add := decode_add(body)).id == segment_id:
+            elif position not in add_bodies:
+                result.damaged_adds.append((segment_id, position))
+            elif (body := add_bodies[position]) and (add := decode_add(body)).id == segment_id:
                 result.adds.setdefault(segment_id, {})[position] = add
         return result
 
