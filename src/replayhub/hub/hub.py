@@ -19,7 +19,7 @@ from replayhub.hub.catalog_requests import CatalogRequests
 from replayhub.hub.placement import Placement
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.repair import Repairer
-from replayhub.hub.replica_index import ReplicaState
+from replayhub.hub.replica_index import UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.scrub import Scrubber
 from replayhub.hub.site_reports import SiteReports
@@ -186,7 +186,9 @@ class Hub(Node):
             replica_bytes=self.replicas.index.get_stored_bytes(),
             storage_cap=self.options.storage_cap,
             under_replicated_count=sum(
-                group.replica_count for group in held if (group.partner, group.partner_generation) not in peer_disks
+                group.replica_count
+                for group in held
+                if group.partner != UNCHECKED_PARTNER and (group.partner, group.partner_generation) not in peer_disks
             ),
             repair_backlog_count=sum(group.replica_count for group in groups if group.is_due),
             pending_record_count=count_missing(heads, self.catalog.pending_heads),

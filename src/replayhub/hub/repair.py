@@ -11,7 +11,7 @@ from replayhub.errors import ReplayHubError, SegmentPrunedError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.placement import COPY_COUNT
 from replayhub.hub.repair_plan import HubAvailability, plan_repair
-from replayhub.hub.replica_index import Replica, ReplicaState, split_by_size
+from replayhub.hub.replica_index import UNCHECKED_PARTNER, Replica, ReplicaState, split_by_size
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import Survey, Surveyor
 from replayhub.hub.topology import Topology
@@ -131,7 +131,7 @@ class Repairer:
         for name in ranking:
             if name != self._node.name and name in survey.holders[replica.id]:
                 return replica._replace(partner=name, partner_generation=survey.states[name].disk.generation)
-        return replica._replace(partner="") if replica.partner in survey.states else replica
+        return replica._replace(partner="") if replica.partner in {UNCHECKED_PARTNER, *survey.states} else replica
 
     async def _request_acquisitions(self, hub_name: str, replicas: list[Replica]) -> None:
         request = AcquireReplicas([replica.get_upload() for replica in replicas])

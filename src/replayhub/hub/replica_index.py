@@ -12,6 +12,7 @@ FIRST_CHECK_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 600.0
 BATCHING_DELAY_SECONDS = 0.1
 HASH_BATCH_BYTES = 512 * 1024 * 1024
+UNCHECKED_PARTNER = "?"  # The partner of a new replica until its first check. It is not a valid hub name.
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS replicas (
@@ -51,7 +52,7 @@ class Replica(NamedTuple):
     state: ReplicaState
     due: float | None  # None once both homes are known to hold the segment.
     attempt_count: int
-    partner: str  # Another hub that was seen to hold it, or "".
+    partner: str  # Another hub that was seen to hold it, "" if none was, or UNCHECKED_PARTNER.
     partner_generation: int
 
     def get_upload(self) -> Upload:
@@ -145,9 +146,9 @@ class ReplicaIndex:
 
     async def _insert(self, uploads: Iterable[Upload], state: ReplicaState, due: float, on_conflict: str) -> None:
         await self._write_rows(
-            "INSERT INTO replicas (id, size, site, agent, state, due) VALUES (unhex(?), ?, ?, ?, ?, ?) "
+            "INSERT INTO replicas (id, size, site, agent, state, due, partner) VALUES (unhex(?), ?, ?, ?, ?, ?, ?) "
             f"ON CONFLICT DO {on_conflict}",
-            [(upload.id, upload.size, upload.site, upload.agent, state, due) for upload in uploads],
+            [(upload.id, upload.size, upload.site, upload.agent, state, due, UNCHECKED_PARTNER) for upload in uploads],
         )
 
     async def set_state(self, segment_ids: Iterable[str], state: ReplicaState) -> None:
