@@ -57,3 +57,10 @@ def test_pull_does_not_commit_a_segment_that_it_failed_to_write(shared_network, 
     blocked_path.rmdir()
     run_pull(shared_network, unique_name, tmp_path)
     assert sorted(path.stem for path in tmp_path.iterdir()) == sorted(segment_ids)
+
+
+def test_publish_does_not_fence_a_running_agent(shared_network, unique_name, tmp_path):
+    agent = shared_network.open_agent("writer")
+    np.savez(tmp_path / "round.npz", **create_arrays())
+    run_publish(shared_network, unique_name, tmp_path / "round.npz")
+    assert list(agent.pull(tasks=unique_name)) == []

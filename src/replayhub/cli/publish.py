@@ -8,11 +8,11 @@ import click
 
 from replayhub.cli.options import agent_option, create_name_type, create_timeout_option, json_option, kit_option
 from replayhub.cli.output import Progress, escape_text, print_result
+from replayhub.client.connection import SiteConnection
 from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
 from replayhub.units import format_count
 
 if TYPE_CHECKING:
-    from replayhub.client.agent import Agent
     from replayhub.client.receipts import Receipt
 
 _FAILURE_DESCRIPTIONS = {
@@ -36,10 +36,9 @@ def command(
 
     Exits with 0 only once every segment is saved on two hubs. Publishing a file again changes nothing.
     """
-    from replayhub.client.agent import Agent
-
-    with Agent(agent_name, kit_path, timeout=timeout_seconds) as agent, Progress() as progress:
-        receipts = _queue_files(agent, files, task, progress)
+    connection = SiteConnection.from_kit(kit_path, timeout_seconds)
+    with Progress() as progress:
+        receipts = _queue_files(connection, agent_name, files, task, progress)
         with contextlib.suppress(WaitTimeoutError):
             for index, receipt in enumerate(receipts.values()):
                 progress.show_message(f"Saved {index:,} of {len(receipts):,} segments")
@@ -63,15 +62,18 @@ def command(
         raise ReplayHubError(" ".join(failures))
 
 
-def _queue_files(agent: "Agent", paths: tuple[Path, ...], task: str, progress: Progress) -> dict[Path, "Receipt"]:
+def _queue_files(
+    connection: SiteConnection, agent_name: str, paths: tuple[Path, ...], task: str, progress: Progress
+) -> dict[Path, "Receipt"]:
     """Return the receipts of the valid files. An invalid file is reported, and does not block the others."""
+    from replayhub.client.receipts import publish_segment
     from replayhub.segment.files import load_arrays
 
     receipts = {}
     for index, path in enumerate(paths):
         progress.show_message(f"Queued {index:,} of {len(paths):,} files")
         try:
-            receipts[path] = agent.publish(load_arrays(path), task)
+            receipts[path] = publish_segment(connection, agent_name, load_arrays(path), task)
         except InvalidRequestError as error:
             click.echo(escape_text(f"Skipped {path.name}: {error}"), err=True)
     return receipts

@@ -1,6 +1,5 @@
 """`Agent`: a learner's handle on the network."""
 
-import contextlib
 import math
 import operator
 import os
@@ -14,18 +13,16 @@ import msgspec
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, SiteConnection, validate_timeout
 from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
 from replayhub.client.pull import PullIterator
-from replayhub.client.receipts import Receipt, request_statuses
+from replayhub.client.receipts import Receipt, publish_segment, request_statuses
 from replayhub.client.session import ClientSession
 from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import (
     InvalidCheckpointError,
     InvalidRequestError,
-    SegmentPrunedError,
     UnavailableError,
     WaitTimeoutError,
 )
 from replayhub.names import validate_name, validate_segment_id
-from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import (
     MAX_START_COUNT,
     Checkpoint,
@@ -35,7 +32,7 @@ from replayhub.transport.messages.agent import (
     RejectSegment,
     Start,
 )
-from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, MAX_TEXT_LENGTH, Upload
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, MAX_TEXT_LENGTH
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 
 DEFAULT_PULL_TIMEOUT_SECONDS = 10.0
@@ -95,12 +92,9 @@ class Agent:
     def publish(self, arrays: Mapping[Any, Any], task: str) -> Receipt:
         """Publish columns of equal row count, and return once they are durable in the site's outbox."""
         self._channel.check_usable()
-        segment = encode_segment(arrays, task)
-        upload = Upload(segment.id, segment.size, self.name)
-        with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
-            self._connection.retry(lambda: self._connection.channel.put_segment(upload, segment.buffers))
-        self._unflushed_ids.append(segment.id)
-        return Receipt(self._connection, segment.id)
+        receipt = publish_segment(self._connection, self.name, arrays, task)
+        self._unflushed_ids.append(receipt.segment_id)
+        return receipt
 
     def flush(self, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
         """Wait until everything published under this name is saved or pruned. Raise TimeoutError otherwise."""

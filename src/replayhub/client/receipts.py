@@ -1,10 +1,14 @@
-"""Follows published segments until they are saved."""
+"""Publishes segments, and follows them until they are saved."""
 
-from typing import Literal
+import contextlib
+from collections.abc import Mapping
+from typing import Any, Literal
 
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, SiteConnection
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
+from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import GetReceipts
+from replayhub.transport.messages.base import Upload
 
 ReceiptStatus = Literal["queued", "saved", "pruned"]
 
@@ -54,3 +58,12 @@ class Receipt:
                 raise SegmentPrunedError(f"Segment {self.segment_id} was pruned, and can never be published again.")
             if not deadline.remaining_seconds:
                 raise WaitTimeoutError(message)
+
+
+def publish_segment(connection: SiteConnection, agent_name: str, arrays: Mapping[Any, Any], task: str) -> Receipt:
+    """Put a segment in the site's outbox. This needs no session, so it fences no process of `agent_name`."""
+    segment = encode_segment(arrays, task)
+    upload = Upload(segment.id, segment.size, agent_name)
+    with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
+        connection.retry(lambda: connection.channel.put_segment(upload, segment.buffers))
+    return Receipt(connection, segment.id)
