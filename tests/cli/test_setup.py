@@ -1,0 +1,57 @@
+import json
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from replayhub.deployment.local_network import reserve_ports
+from tests.harness import run_cli
+
+INVENTORY = """
+hubs = [{name = "north", address = "localhost:7401", capacity = "27 TB"}, {name = "south", address = "localhost:7402"}]
+sites = [{name = "st-marys", address = "localhost:7403", preferred_hub = "south"}]
+"""
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_up_runs_all_nodes_until_a_signal(tmp_path, signal_number):
+    base_port, reservation = reserve_ports()
+    run_cli("init", tmp_path, "--hubs", 2, "--sites", 1, "--base-port", base_port)
+    command = [sys.executable, "-m", "replayhub", "up", tmp_path]
+    with reservation, subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "ready\n"
+            status = json.loads(run_cli("status", "--json", "--kit", tmp_path / "admin.toml").stdout)
+            assert [hub["state"] for hub in status["hubs"]] == ["ready", "ready"]
+        finally:
+            process.send_signal(signal_number)
+        assert process.wait() == 0
+        for port in range(base_port, base_port + 3):
+            socket.create_server(("127.0.0.1", port)).close()
+
+
+def test_init_reads_an_inventory_and_never_overwrites(tmp_path):
+    (tmp_path / "inventory.toml").write_text(INVENTORY)
+    arguments = ["init", tmp_path, "--inventory", tmp_path / "inventory.toml"]
+    assert "cannot be combined" in run_cli(*arguments, "--hubs", 3, expected_exit_code=2).stderr
+    assert json.loads(run_cli(*arguments, "--json").stdout)["sites"] == {"st-marys": "https://localhost:7403"}
+    kit_text = (tmp_path / "admin.toml").read_text()
+    assert "never overwritten" in run_cli(*arguments, expected_exit_code=1).stderr
+    assert (tmp_path / "admin.toml").read_text() == kit_text
+
+
+@pytest.mark.parametrize("role", ["hub", "site"])
+def test_serve_refuses_a_missing_data_directory(create_network, role):
+    node = create_network(2, 1).nodes[f"{role}-1"]
+    shutil.rmtree(node.data_path)
+    assert "--rebuild" in run_cli(role, "serve", node.config_path, expected_exit_code=1).stderr
+
+
+@pytest.mark.parametrize("name", ["hub", "init", "list", "prune", "publish", "pull", "site", "status", "up", "verify"])
+def test_help_imports_no_slow_library(name):
+    command = [sys.executable, "-X", "importtime", "-m", "replayhub", name, "--help"]
+    lines = subprocess.run(command, capture_output=True, text=True, check=True).stderr.splitlines()
+    assert not {line.split()[-1] for line in lines} & {"numpy", "rich", "cryptography", "granian"}
