@@ -9,6 +9,8 @@ import os
 import weakref
 from typing import Any
 
+from blake3 import blake3
+
 from replayhub.errors import InvalidSegmentError, UnavailableError
 from replayhub.segment.encoding import decode_arrays
 from replayhub.segment.verifier import SegmentVerifier
@@ -22,6 +24,7 @@ MIN_MAPPED_BYTES = 256 * 1024  # Smaller files are read: that is as fast, and th
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long)
+_libc.mincore.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)
 _libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 
 
@@ -54,8 +57,12 @@ def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: 
         # The file is absent on another host, and after its eviction or prune.
         with contextlib.suppress(OSError), io.FileIO(delivery.path) as file:
             status = os.fstat(file.fileno())
-            if (status.st_size, status.st_mtime_ns) == (entry.size, delivery.modified_ns):
-                return memoryview(file.readall()) if entry.size < MIN_MAPPED_BYTES else _map_file(file, entry.size)
+            if (status.st_size, status.st_ctime_ns) == (entry.size, delivery.modified_ns):
+                is_mapped = entry.size >= MIN_MAPPED_BYTES
+                data = _map_file(file, entry.size) if is_mapped else memoryview(file.readall())
+                # R7: the site verified the pages in memory. What is read back from the disk may differ from them.
+                if (is_mapped and _is_in_page_cache(data)) or blake3(data).hexdigest() == entry.id:
+                    return data
     return download_segment(channel, entry.id, timeout_seconds)
 
 
@@ -72,6 +79,11 @@ def download_segment(channel: BlockingChannel, segment_id: str, timeout_seconds:
         channel.call(ReportCorruption(segment_id))
         raise UnavailableError(f"The site sent damaged bytes for segment {segment_id}: {error}") from error
     return memoryview(data)
+
+
+def _is_in_page_cache(mapping: memoryview) -> bool:
+    page_flags = ctypes.create_string_buffer(-(-len(mapping) // mmap.PAGESIZE))
+    return _libc.mincore(mapping.obj, len(mapping), page_flags) == 0 and 0 not in page_flags.raw
 
 
 def _map_file(file: io.FileIO, size: int) -> memoryview:

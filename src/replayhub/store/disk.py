@@ -136,7 +136,7 @@ class DiskVolume:
             status = os.stat(self.get_path(segment_id))  # noqa: PTH116 - runs once for each delivery.
         except OSError:
             return None
-        return FileStatus(status.st_size, status.st_mtime_ns)
+        return FileStatus(status.st_size, status.st_ctime_ns)  # Unlike st_mtime, a writer cannot reset it.
 
     @translate_os_errors()
     def get_free_bytes(self) -> int:
