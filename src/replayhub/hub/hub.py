@@ -169,6 +169,7 @@ class Hub(Node):
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
         if not is_peer:
             self.check_ready()
+        await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
         async with pool.admit(principal.name), self.open_segment_file(segment_id, may_fetch=not is_peer) as source:
             yield source

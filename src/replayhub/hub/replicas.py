@@ -131,6 +131,10 @@ class ReplicaStore:
         status = self._volume.get_status(replica.id)
         return status is not None and status.size == replica.size
 
+    async def detect_missing_file(self, segment_id: str) -> None:
+        if self._volume.get_status(segment_id) is None and self.index.get_state(segment_id) == ReplicaState.HELD:
+            await self.verify_replica(segment_id)
+
     def list_held(self, segment_ids: Iterable[str]) -> list[str]:
         """Return the IDs that this hub holds and does not intend to evict. Their files are not hashed."""
         if not self.is_active:
