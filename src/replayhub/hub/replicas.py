@@ -5,7 +5,7 @@ import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 
 from replayhub.catalog.settings import HubMember
-from replayhub.concurrency import KeyedLock
+from replayhub.concurrency import KeyedLock, get_time
 from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
@@ -18,6 +18,7 @@ from replayhub.transport.messages.base import Upload
 logger = logging.getLogger(__name__)
 
 DELETION_BATCH_SIZE = 256
+REQUEST_SIZE_LIFETIME_SECONDS = 3.0
 
 
 class ReplicaStore:
@@ -30,6 +31,7 @@ class ReplicaStore:
         self._storage_cap = storage_cap
         self._reserved_bytes = 0
         self._last_requested_bytes = 1
+        self._last_request_time = 0.0
         self._eviction_marks: dict[str, int] = {}  # Nonces by segment ID. In memory only, so a restart voids them.
         node.catalog.prune_listeners.append(self.index.mark_pruned)
 
@@ -40,7 +42,10 @@ class ReplicaStore:
 
     @property
     def is_accepting(self) -> bool:
-        return self.is_active and self._get_spare_bytes() >= min(self._last_requested_bytes, TYPICAL_SEGMENT_BYTES)
+        # The size expires, because a hub that is not accepting gets no smaller request that would replace it.
+        is_recent = get_time() - self._last_request_time < REQUEST_SIZE_LIFETIME_SECONDS
+        expected_bytes = min(self._last_requested_bytes, TYPICAL_SEGMENT_BYTES) if is_recent else 1
+        return self.is_active and self._get_spare_bytes() >= expected_bytes
 
     def get_bytes_under_cap(self) -> int | None:
         """Return what replicas leave of `storage_cap`. The cache may use it until a replica needs it."""
@@ -56,7 +61,7 @@ class ReplicaStore:
     @contextlib.asynccontextmanager
     async def _reserve_space(self, size: int) -> AsyncIterator[None]:
         self._check_active()
-        self._last_requested_bytes = size
+        self._last_requested_bytes, self._last_request_time = size, get_time()
         if size > self._get_spare_bytes():
             # R10: a full hub refuses. It never prunes to admit a transfer.
             raise StorageFullError(f"Hub {self._node.name} has no room for {size} bytes on its disk or under its cap.")
