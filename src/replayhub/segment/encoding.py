@@ -21,6 +21,9 @@ from replayhub.segment.header import (
     read_header_length,
 )
 
+HASH_THREAD_COUNT = 4  # An explicit count gives each hasher its own pool. The shared pool would hang after a fork.
+MIN_PARALLEL_HASH_BYTES = 4 * 1024 * 1024
+
 _TYPE_NAMES = {numpy_type: name for name, numpy_type in NUMPY_TYPES.items()}
 
 
@@ -46,7 +49,7 @@ def encode_segment(arrays: Mapping[Any, Any], task: str) -> EncodedSegment:
         array = np.ascontiguousarray(arrays_by_name[column.name], NUMPY_TYPES[column.dtype])
         column_bytes = array.reshape(-1).view(np.uint8)
         buffers.append((np.minimum(column_bytes, 1) if column.dtype == "BOOL" else column_bytes).data)
-    hasher = blake3()
+    hasher = blake3(max_threads=HASH_THREAD_COUNT if header.size >= MIN_PARALLEL_HASH_BYTES else 1)
     for buffer in buffers:
         hasher.update(buffer)
     return EncodedSegment(hasher.hexdigest(), header, buffers)
