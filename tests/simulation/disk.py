@@ -68,10 +68,10 @@ class SimulatedFile:
     def close(self):
         pass
 
-    def append(self, chunks):
+    def append(self, data):
         if self._volume.disk.is_full:
             raise StorageFullError("The simulated disk is full.")
-        self._inode.data += b"".join(chunks)
+        self._inode.data += data
 
     def sync(self):
         self._volume.sync_inode(self._inode)

@@ -6,7 +6,7 @@ import io
 import os
 import shutil
 import tempfile
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Self
 
@@ -65,13 +65,11 @@ class DiskTemporaryFile(DiskFile):
         self._temporary_path: Path | None = Path(path)
 
     @translate_os_errors()
-    def append(self, chunks: Sequence[Chunk]) -> None:
-        start = self.size
-        for chunk in chunks:
-            remaining = memoryview(chunk)
-            self.size += len(remaining)
-            while remaining:
-                remaining = remaining[self._file.write(remaining) :]
+    def append(self, data: bytes) -> None:
+        start, remaining = self.size, memoryview(data)
+        self.size += len(data)
+        while remaining:
+            remaining = remaining[self._file.write(remaining) :]
         if self._volume.is_durable:
             # Starts writeback, so that the final fsync has little left to do. Dirty pages stay in the page cache.
             os.posix_fadvise(self._file.fileno(), start, self.size - start, os.POSIX_FADV_DONTNEED)

@@ -122,9 +122,9 @@ class IncomingSegment:
 
     async def _write_batch(self, batch: list[Chunk]) -> None:
         def hash_and_append() -> None:
-            for chunk in batch:
-                self._verifier.update(chunk)
-            self._file.append(batch)
+            data = b"".join(batch)  # One copy costs less than reacquiring the GIL twice for each small chunk.
+            self._verifier.update(data)
+            self._file.append(data)
 
         await self._files.run_blocking(hash_and_append)
         self._written_bytes += sum(map(len, batch))

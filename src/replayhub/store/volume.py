@@ -4,7 +4,7 @@ Except for `open_file`, `get_status`, `get_free_bytes` and `read_cached`, method
 A write that the disk cannot hold raises StorageFullError.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import NamedTuple, Protocol, Self
 
 Chunk = bytes | bytearray | memoryview
@@ -31,7 +31,7 @@ class ReadableFile(Protocol):
 class TemporaryFile(ReadableFile, Protocol):
     """A file that is deleted on `close` or at the next start, unless it was published."""
 
-    def append(self, chunks: Sequence[Chunk]) -> None: ...
+    def append(self, data: bytes) -> None: ...
 
     def sync(self) -> None: ...
 
