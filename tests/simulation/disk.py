@@ -73,6 +73,9 @@ class SimulatedFile:
             raise StorageFullError("The simulated disk is full.")
         self._inode.data += data
 
+    def duplicate(self):
+        return self
+
     def sync(self):
         self._volume.sync_inode(self._inode)
 

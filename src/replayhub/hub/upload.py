@@ -43,8 +43,11 @@ class UploadReceiver:
 
     async def _forward(self, incoming: IncomingSegment, upload: Upload, peers: list[HubLink]) -> None:
         async def send_copy(link: HubLink) -> None:
-            async with contextlib.aclosing(incoming.follow_chunks()) as chunks:
-                await link.channel.put_segment(msgspec.structs.replace(upload, is_replica=True), chunks)
+            with incoming.open_follower() as follow_chunks:
+                async with contextlib.aclosing(follow_chunks(0, upload.size)) as chunks:
+                    await link.channel.put_segment(msgspec.structs.replace(upload, is_replica=True), chunks)
 
         # While the site is still sending, a long transfer says nothing about the peer.
-        await self._hedger.run_transfer(send_copy, peers, upload.size, may_hedge=lambda: incoming.is_received)
+        await self._hedger.run_transfer(
+            send_copy, peers, upload.size, may_hedge=lambda: incoming.received_bytes == upload.size
+        )

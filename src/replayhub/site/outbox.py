@@ -1,13 +1,15 @@
 """The durable queue of segments that are not saved yet, and the record of what this site's agents published."""
 
+import contextlib
 import logging
-from collections.abc import AsyncIterable, Iterable
+from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from dataclasses import dataclass, field
 
 from replayhub.catalog.database import Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal
 from replayhub.errors import LimitExceededError, OutboxFullError, StorageFullError
 from replayhub.node.base import Node
+from replayhub.store.files import IncomingSegment
 from replayhub.store.volume import SHARDS, Chunk
 from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
 from replayhub.transport.messages.base import Upload, UploadResult
@@ -38,6 +40,7 @@ class Outbox:
     def __init__(self, node: Node, capacity_bytes: int) -> None:
         node.database.create_tables(_SCHEMA)
         self.entries: dict[str, OutboxEntry] = {}
+        self.arrivals: dict[IncomingSegment, Upload] = {}  # Publications in progress, until the uploader takes them.
         self.used_bytes = 0
         self.changed = Signal()
         self._node = node
@@ -74,7 +77,7 @@ class Outbox:
         time = self._node.environment.get_wall_time()
         sql = "INSERT OR REPLACE INTO publications VALUES (unhex(?), ?, 'queued', ?)"
         try:
-            async with self._files.create_incoming(upload.id, upload.size) as incoming:
+            async with self._announce_arrival(upload) as incoming:
                 await incoming.receive(chunks)
                 async with self._locks.hold(upload.id):
                     await incoming.publish_durably(self._database.execute(sql, upload.id, upload.agent, time))
@@ -83,6 +86,16 @@ class Outbox:
             raise OutboxFullError(f"The outbox of {self._node.name} has no room. {error}") from error
         # The verified file and its name are synced, and every start queues all such files again.
         return UploadResult("queued")
+
+    @contextlib.asynccontextmanager
+    async def _announce_arrival(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
+        async with self._files.create_incoming(upload.id, upload.size) as incoming:
+            self.arrivals[incoming] = upload
+            self.changed.notify()
+            try:
+                yield incoming
+            finally:
+                self.arrivals.pop(incoming, None)
 
     async def _wait_for_room(self, size: int) -> None:
         if size > self._capacity_bytes:

@@ -20,7 +20,7 @@ from replayhub.site.outbox import Outbox
 from replayhub.site.prune_feed import list_prunes
 from replayhub.site.recovery import SiteRecovery, is_registered
 from replayhub.site.sessions import Sessions
-from replayhub.site.uploader import UPLOAD_CONCURRENCY, Uploader
+from replayhub.site.uploader import ARRIVAL_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, status
@@ -89,6 +89,7 @@ class Site(Node):
             repeat_forever(self.outbox.delete_pruned),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
+            *(repeat_forever(self.uploader.upload_arrival) for _ in range(ARRIVAL_CONCURRENCY)),
             *(repeat_forever(self.prefetcher.serve_demand) for _ in range(prefetch.DEMAND_CONCURRENCY)),
             *(repeat_forever(self.prefetcher.prefetch_next) for _ in range(prefetch.PREFETCH_CONCURRENCY)),
         ]

@@ -2,18 +2,22 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
+from collections.abc import Iterator
 
 from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import TransferHedger
 from replayhub.node.links import HubLink
 from replayhub.site.outbox import Outbox
+from replayhub.store.files import ChunkReader, IncomingSegment
 from replayhub.transport.messages.base import Upload
 
 logger = logging.getLogger(__name__)
 
 UPLOAD_CONCURRENCY = 4
+ARRIVAL_CONCURRENCY = 4  # Separate workers, so that an agent that stalls while it sends cannot block the queue.
 FIRST_RETRY_SECONDS = 0.1
 MAX_RETRY_SECONDS = 3.0
 
@@ -30,6 +34,12 @@ class Uploader:
         waiting = (entry.upload for entry in self._outbox.entries.values() if entry.upload.id not in self._active_ids)
         return next(waiting, None)
 
+    def _find_arrival(self) -> IncomingSegment | None:
+        """Return a publication in progress that can be uploaded without overtaking a queued segment."""
+        if not self._outbox.entries.keys() <= self._active_ids:
+            return None
+        return next((incoming for incoming in self._outbox.arrivals if incoming.id not in self._active_ids), None)
+
     def _list_hubs(self, segment_id: str) -> list[HubLink]:
         links = self._node.list_sources(segment_id)
         return [link for link in links if link.is_accepting and link.state and link.state.has_peer]
@@ -39,7 +49,10 @@ class Uploader:
             await self._outbox.changed.wait()
         self._active_ids.add(upload.id)
         try:
-            await self._save_segment(upload)
+            self._node.catalog.check_not_pruned(upload.id)
+            await self._node.links.changed.wait_until(lambda: self._list_hubs(upload.id))
+            with self._open_entry(upload.id) as read_chunks:
+                await self._save_segment(upload, read_chunks)
             self._retry_seconds = FIRST_RETRY_SECONDS
             await self._outbox.complete_entry(upload.id, "saved")
         except SegmentPrunedError:
@@ -49,19 +62,39 @@ class Uploader:
         finally:
             self._active_ids.remove(upload.id)
 
-    async def _save_segment(self, upload: Upload) -> None:
+    async def upload_arrival(self) -> None:
+        """Upload a segment while its agent is still sending it. After a failure it is uploaded from the queue."""
+        while (incoming := self._find_arrival()) is None:
+            await self._outbox.changed.wait()
+        upload = self._outbox.arrivals.pop(incoming)
+        self._active_ids.add(upload.id)
+        try:
+            await incoming.wait_until_readable(0)
+            with incoming.open_follower() as follow_chunks:
+                await self._save_segment(upload, follow_chunks)
+            # P1: "saved" rests on the two hubs' own hashes and syncs, so it may precede the sync of the outbox file.
+            await incoming.wait_until_closed()
+            await self._outbox.complete_entry(upload.id, "saved")
+        except ReplayHubError as error:
+            logger.debug("Segment %s was not saved during its arrival: %s", upload.id, error)
+        finally:
+            self._active_ids.remove(upload.id)
+            self._outbox.changed.notify()
+
+    @contextlib.contextmanager
+    def _open_entry(self, segment_id: str) -> Iterator[ChunkReader]:
         files = self._node.durable_files
+        file = files.volume.open_file(segment_id)
+        if file is None:
+            raise UnavailableError("Its outbox file is missing.")
+        with contextlib.closing(file):
+            yield functools.partial(files.read_chunks, file)
 
+    async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
         async def send_segment(link: HubLink) -> None:
-            file = files.volume.open_file(upload.id)
-            if file is None:
-                raise UnavailableError("Its outbox file is missing.")
-            with contextlib.closing(file):
-                async with contextlib.aclosing(files.read_chunks(file, 0, upload.size)) as chunks:
-                    await link.channel.put_segment(upload, chunks)
+            async with contextlib.aclosing(read_chunks(0, upload.size)) as chunks:
+                await link.channel.put_segment(upload, chunks)
 
-        self._node.catalog.check_not_pruned(upload.id)
-        await self._node.links.changed.wait_until(lambda: self._list_hubs(upload.id))
         await self._hedger.run_transfer(send_segment, self._list_hubs(upload.id), upload.size)
 
     async def _postpone(self, upload: Upload, error: ReplayHubError) -> None:

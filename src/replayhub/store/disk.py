@@ -75,6 +75,10 @@ class DiskTemporaryFile(DiskFile):
             os.posix_fadvise(self._file.fileno(), start, self.size - start, os.POSIX_FADV_DONTNEED)
 
     @translate_os_errors()
+    def duplicate(self) -> DiskFile:
+        return DiskFile(io.FileIO(os.dup(self._file.fileno())))
+
+    @translate_os_errors()
     def sync(self) -> None:
         os.fsync(self._file.fileno())
 

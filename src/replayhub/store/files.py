@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Iterator
 
-from replayhub.concurrency import BlockingRunner, Signal, cancel_tasks, gather_all
+from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all
 from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
@@ -16,6 +16,8 @@ WRITE_BATCH_BYTES = 1024 * 1024
 VERIFY_CHUNK_BYTES = 2 * 1024 * 1024
 CATALOG_RESERVE_BYTES = 64 * 1024 * 1024
 """Segments never take the last free bytes of a disk, so that the catalog can still sync and prune."""
+
+ChunkReader = Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
 
 
 class SegmentFiles:
@@ -39,7 +41,8 @@ class SegmentFiles:
         created: list[TemporaryFile] = []  # Filled by the thread, so that a cancelled creation is cleaned up too.
         try:
             await self.run_blocking(lambda: created.append(self.volume.create_temporary_file()))
-            yield IncomingSegment(self, created[0], verifier, segment_id, size)
+            with contextlib.closing(IncomingSegment(self, created[0], verifier, segment_id, size)) as incoming:
+                yield incoming
         finally:
             self.incoming_bytes -= size
             if created:
@@ -84,61 +87,85 @@ class IncomingSegment:
     ) -> None:
         self.id = segment_id
         self.size = size
+        self.received_bytes = 0
         self._files = files
         self._file = file
         self._verifier = verifier
-        self._written_bytes = 0
+        self._batch: list[Chunk] = []  # Received, and not written yet.
+        self._batch_offset = 0
+        self._readable_bytes = 0
+        self._is_closed = False
         self._progress = Signal()
 
-    @property
-    def is_received(self) -> bool:
-        return self._written_bytes == self.size
+    def close(self) -> None:
+        self._is_closed = True
+        self._progress.notify()
+
+    async def wait_until_closed(self) -> None:
+        await self._progress.wait_until(lambda: self._is_closed)
 
     def get_header(self) -> SegmentHeader:
         """Return the header of the received segment. Raise InvalidSegmentError unless it is complete and correct."""
         return self._verifier.finish()
 
     async def receive(self, chunks: AsyncIterable[Chunk]) -> None:
-        """Write and verify `chunks`. One batch is hashed and written while the next one arrives."""
-        batch: list[Chunk] = []
-        batch_bytes = 0
+        """Write and verify `chunks`. One batch is hashed and written while the next one arrives.
+
+        After a cancellation or an exception of `chunks`, another call may continue at `received_bytes`.
+        """
         write: asyncio.Task[None] | None = None
         try:
             async for chunk in chunks:
-                batch.append(chunk)
-                batch_bytes += len(chunk)
-                if batch_bytes >= WRITE_BATCH_BYTES:
+                self._batch.append(chunk)
+                self.received_bytes += len(chunk)
+                if self.received_bytes - self._batch_offset >= WRITE_BATCH_BYTES:
                     if write:
-                        await write
-                    write = asyncio.create_task(self._write_batch(batch))
-                    batch, batch_bytes = [], 0
-            if write:
-                await write
+                        await defer_cancellation(write)
+                    write = self._start_write()
         finally:
             if write:
-                await cancel_tasks([write])
-        await self._write_batch(batch)
+                await defer_cancellation(write)
+        await defer_cancellation(self._start_write())
         self._verifier.finish()
 
-    async def _write_batch(self, batch: list[Chunk]) -> None:
+    def _start_write(self) -> "asyncio.Task[None]":
+        batch, self._batch, self._batch_offset = self._batch, [], self.received_bytes
+        return asyncio.create_task(self._write_batch(batch, stop=self.received_bytes))
+
+    async def _write_batch(self, batch: list[Chunk], stop: int) -> None:
         def hash_and_append() -> None:
             data = b"".join(batch)  # One copy costs less than reacquiring the GIL twice for each small chunk.
             self._verifier.update(data)
             self._file.append(data)
 
         await self._files.run_blocking(hash_and_append)
-        self._written_bytes += sum(map(len, batch))
-        self._progress.notify()
+        if stop == self.size:
+            self._verifier.finish()  # R7: a follower gets the last bytes only if the whole segment is correct.
+        if self._verifier.header:
+            self._readable_bytes = stop
+            self._progress.notify()
 
-    async def follow_chunks(self) -> AsyncGenerator[Chunk, None]:
-        """Yield the bytes from the start as they arrive. A slow reader does not slow the transfer."""
-        offset = 0
-        while offset < self.size:
-            while self._written_bytes == offset:
-                await self._progress.wait()
-            async for chunk in self._files.read_chunks(self._file, offset, self._written_bytes):
-                offset += len(chunk)
-                yield chunk
+    async def wait_until_readable(self, offset: int) -> None:
+        """Wait for the byte at `offset`. None is readable before the header has been validated."""
+        await self._progress.wait_until(lambda: offset < self._readable_bytes or self._is_closed)
+        if offset >= self._readable_bytes:
+            raise UnavailableError(f"The transfer of segment {self.id} was aborted at byte {self._readable_bytes}.")
+
+    @contextlib.contextmanager
+    def open_follower(self) -> Iterator[ChunkReader]:
+        """Read the bytes as they arrive. A follower does not slow the transfer, and may outlive it."""
+
+        async def follow_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
+            while start < stop:
+                await self.wait_until_readable(start)
+                async for chunk in self._files.read_chunks(file, start, min(stop, self._readable_bytes)):
+                    start += len(chunk)
+                    yield chunk
+
+        if self._is_closed:
+            raise UnavailableError(f"The transfer of segment {self.id} has ended.")
+        with contextlib.closing(self._file.duplicate()) as file:
+            yield follow_chunks
 
     async def publish(self) -> None:
         """Make the verified file visible. It may not survive a power loss."""

@@ -1,7 +1,7 @@
 """The file operations that protocol code may use. `DiskVolume` implements them; so does a simulated disk.
 
-Except for `open_file`, `get_status`, `get_free_bytes` and `read_cached`, methods block and run in a `BlockingRunner`.
-A write that the disk cannot hold raises StorageFullError.
+Except for `open_file`, `get_status`, `get_free_bytes`, `duplicate` and `read_cached`, methods block and run in a
+`BlockingRunner`. A write that the disk cannot hold raises StorageFullError.
 """
 
 from collections.abc import Iterable
@@ -32,6 +32,9 @@ class TemporaryFile(ReadableFile, Protocol):
     """A file that is deleted on `close` or at the next start, unless it was published."""
 
     def append(self, data: bytes) -> None: ...
+
+    def duplicate(self) -> ReadableFile:
+        """Return a handle that also reads later appends, and stays valid after this one is closed."""
 
     def sync(self) -> None: ...
 
