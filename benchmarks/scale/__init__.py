@@ -1,0 +1,1 @@
+"""Scenarios with millions of segments, on real processes and sockets."""

@@ -1,0 +1,48 @@
+"""`python -m benchmarks.scale SCENARIO`. docs/capacity.md lists the scenarios and their figures."""
+
+import tempfile
+from pathlib import Path
+
+import click
+
+from benchmarks.scale import agent, damage, partition, payloads, prune, restart
+from benchmarks.scale.network import Scale, VerificationError
+
+SCENARIOS = {
+    "partition": partition.run_scenario,
+    "damage": damage.run_scenario,
+    "restart": restart.run_scenario,
+    "agent": agent.run_scenario,
+    "payloads": payloads.run_scenario,
+    "prune-latency": prune.run_latency_scenario,
+    "prune-space": prune.run_space_scenario,
+}
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("scenario", type=click.Choice(list(SCENARIOS)))
+@click.option("--hubs", "hub_count", type=click.IntRange(3, 100), default=6)
+@click.option("--segments", "segment_count", type=click.IntRange(min=20_000), default=2_000_000)
+@click.option(
+    "--streams", "stream_count", type=click.IntRange(1, 10_000), default=24, help="Hub starts in the history."
+)
+@click.option(
+    "--duration", "duration_seconds", type=click.FloatRange(min=1), default=30.0, help="Seconds of each phase."
+)
+@click.option(
+    "--cache",
+    "cache_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    default=Path(tempfile.gettempdir(), "replayhub-scale-cache"),
+    help="Keeps generated catalogs between runs.",
+)
+def run_benchmark(scenario: str, duration_seconds: float, **options: object) -> None:
+    """Run one scenario under TMPDIR. A wrong answer ends it with exit status 1."""
+    try:
+        SCENARIOS[scenario](Scale(**options), duration_seconds)
+    except VerificationError as error:
+        raise click.ClickException(str(error)) from error
+
+
+if __name__ == "__main__":
+    run_benchmark()

@@ -1,0 +1,105 @@
+"""Every segment of the history has two real files, so that start-up, scrub, verify, pull and repair meet that count."""
+
+import functools
+import json
+import os
+import random
+import shutil
+import time
+from concurrent.futures import ProcessPoolExecutor
+
+import replayhub
+from benchmarks.scale import history
+from benchmarks.scale.agent import measure_mirroring
+from benchmarks.scale.network import (
+    Scale,
+    count_faults,
+    create_network,
+    get_status,
+    read_peak_megabytes,
+    report_duration,
+    report_figure,
+    require,
+    start_nodes,
+    wait_until,
+)
+from benchmarks.scale.restart import measure_restart
+from replayhub.client.listing import iterate_segments
+from replayhub.deployment.local_network import LocalNode
+from replayhub.transport.messages.admin import ScrubReplicas
+from replayhub.transport.messages.status import ListSegments
+
+DELETED_FILE_COUNT = 3000
+PULLED_COUNT = 3000
+
+
+def _wait_until_replicated(hubs: list[LocalNode], segment_count: int) -> None:
+    def is_replicated() -> bool:
+        statuses = list(map(get_status, hubs))
+        is_idle = not any(status.repair_backlog_count or status.under_replicated_count for status in statuses)
+        return is_idle and sum(status.replica_count for status in statuses) == 2 * segment_count
+
+    wait_until(is_replicated, "two confirmed replicas of every segment", 0.5)
+
+
+def _measure_new_agent(site: LocalNode, name: str, tasks: list[str] | None) -> None:
+    with report_duration(f"first segment of a new {name} agent"):
+        agent = replayhub.Agent(name, site.directory / "agent.toml")
+        pull = agent.pull(PULLED_COUNT, tasks)
+        first_segment = next(pull)
+    with agent:
+        segments = [first_segment, *pull]
+        numbers = [int(segment.arrays["number"][0]) for segment in segments]
+        require([segment.id for segment in segments] == list(map(history.get_segment_id, numbers)), "correct bytes")
+        require(len(set(numbers)) == len(numbers), "no repeated delivery")
+        require(set(map(history.get_task, numbers)) <= set(tasks or history.TASKS), "only the requested tasks")
+        report_figure(f"its state_dict after {len(segments):,} segments", len(json.dumps(agent.state_dict())), "B")
+
+
+def _measure_scrub(hubs: list[LocalNode], segment_count: int) -> None:
+    paths = random.sample(list(hubs[0].directory.glob("data/segments/??/*")), DELETED_FILE_COUNT)
+    contents = {path: path.read_bytes() for path in paths}
+    for path in paths:
+        path.unlink()
+    with report_duration(f"scrub of one hub and repair of {len(paths):,} lost files"):
+        require(count_faults(hubs[0], ScrubReplicas) == len(paths), "the scrub finds every lost file")
+        _wait_until_replicated(hubs, segment_count)
+    require(all(path.read_bytes() == content for path, content in contents.items()), "every lost file restored")
+
+
+def _measure_rebuild(hub: LocalNode, segment_count: int, duration_seconds: float) -> None:
+    hub.kill()
+    shutil.rmtree(hub.directory / "data")
+    with report_duration("wiped hub until ready"):
+        hub.start("--rebuild")
+        wait_until(lambda: get_status(hub).state == "ready", "a recovered catalog", 0.2)
+    initial = get_status(hub)
+    require(initial.segment_count == segment_count, "a complete catalog once the hub is ready")
+    time.sleep(duration_seconds)
+    report_figure("replicas restored", (get_status(hub).replica_count - initial.replica_count) / duration_seconds, "/s")
+
+
+def run_scenario(scale: Scale, duration_seconds: float) -> None:
+    with create_network(scale) as network:
+        hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
+        names = [hub.name for hub in hubs]
+        with report_duration("writing the files"), ProcessPoolExecutor(len(hubs)) as pool:
+            write_replicas = functools.partial(history.write_home_replicas, scale.segment_count, names)
+            list(pool.map(write_replicas, names, [hub.directory / "data" for hub in hubs]))
+            os.sync()
+        with report_duration("first start until every replica's partner is confirmed"):
+            start_nodes(hubs)
+            _wait_until_replicated(hubs, scale.segment_count)
+        measure_restart(hubs[0], scale.segment_count, duration_seconds)
+        measure_mirroring(site, scale.segment_count)
+        _measure_new_agent(site, "unfiltered", None)
+        _measure_new_agent(site, "filtering", history.TASKS[-3:])
+        with report_duration("listing"):
+            listed_count = sum(1 for _ in iterate_segments(hubs[0].create_channel().call, ListSegments()))
+        require(listed_count == scale.segment_count, "a complete listing")
+        _measure_scrub(hubs, scale.segment_count)
+        for command in (("hub", "check-stop", names[0]), ("verify",)):
+            with report_duration(" ".join(command)):
+                network.run_command(*command)
+        report_figure("hubs' peak resident memory", max(map(read_peak_megabytes, hubs)), "MB")
+        _measure_rebuild(hubs[0], scale.segment_count, duration_seconds)
