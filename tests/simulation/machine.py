@@ -20,7 +20,7 @@ from tests.simulation.network import SimulatedChannel
 
 
 class Machine:
-    def __init__(self, world, name, create_node):
+    def __init__(self, world, name, create_node, bootstrap_settings):
         self.name = name
         self.is_hub = name.startswith("hub")
         self.disk = Disk()
@@ -31,6 +31,7 @@ class Machine:
         self.node = None  # Set while the node accepts requests.
         self._world = world
         self._create_node = create_node
+        self._bootstrap_settings = bootstrap_settings  # `node.json`, which is not on the data disk.
         self._database = None
         self._database_path = world.directory / f"{name}.db"
         self._inspection_connection = None
@@ -41,6 +42,8 @@ class Machine:
             self.process.start_task(self._run_node(self.process))
 
     def crash(self, *, loses_power=False):
+        if self.node:
+            self._bootstrap_settings = self.node.list_bootstrap_settings()
         if self.process:
             self.process.kill()
         for connection in filter(None, [self._database, self._inspection_connection]):
@@ -75,7 +78,7 @@ class Machine:
 
     async def _run_node(self, process):
         try:
-            node = self._create_node(self._create_environment(process))
+            node = self._create_node(self._create_environment(process), self._bootstrap_settings)
             self._world.oracle.attach_node(self, node)
             async with node.run():
                 self.node = node

@@ -8,6 +8,7 @@ import logging
 import random
 import tempfile
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 from replayhub.catalog.settings import Credential, HubMember
@@ -65,7 +66,11 @@ class World:
             cache_bytes=self.generator.choice([3000, 10**6]),
             scrub_interval_seconds=20,
         )
-        self.machines[name] = Machine(self, name, functools.partial(Hub, options=options))
+
+        def create_node(environment, bootstrap_settings):
+            return Hub(environment, replace(options, initial_settings=bootstrap_settings))
+
+        self.machines[name] = Machine(self, name, create_node, settings)
         return self.machines[name]
 
     def _create_site(self, name, members):
@@ -78,7 +83,11 @@ class World:
             cache_bytes=self.generator.choice([5000, 10**6]),
             outbox_bytes=self.generator.choice([8000, 10**6]),
         )
-        self.machines[name] = Machine(self, name, functools.partial(Site, options=options))
+
+        def create_node(environment, bootstrap_settings):
+            return Site(environment, replace(options, initial_hubs=bootstrap_settings))
+
+        self.machines[name] = Machine(self, name, create_node, members)
         return self.machines[name]
 
     def destroy_machine(self, machine):

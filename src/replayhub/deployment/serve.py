@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import logging
 import os
@@ -20,9 +21,10 @@ from pyreqwest.client import Client
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.catalog.settings import HubMember
-from replayhub.concurrency import run_in_thread
+from replayhub.concurrency import repeat_forever, run_in_thread
 from replayhub.config_files import load_toml, read_text
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, SiteConfig, parse_address
+from replayhub.deployment.known_hubs import record_next_change
 from replayhub.errors import ConfigurationError
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.node.environment import Environment
@@ -128,6 +130,7 @@ class _NodeProcess:
                     node = await create_node(environment)
                     async with node.run(), endpoint.serve(Application(node), thread_count):
                         logger.info("%s is listening on %s.", node.name, listen)
+                        node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await stop_requested.wait()
             except* DatabaseDamagedError as group:

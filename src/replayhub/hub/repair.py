@@ -16,8 +16,8 @@ from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import Survey, Surveyor
 from replayhub.hub.topology import Topology
 from replayhub.node.base import Node
-from replayhub.node.links import call_each
-from replayhub.transport.messages.replication import AcquireReplicas
+from replayhub.node.links import HubLink, call_each
+from replayhub.transport.messages.replication import AcquireReplicas, ReportSettled
 
 logger = logging.getLogger(__name__)
 
@@ -123,6 +123,7 @@ class Repairer:
             outcome.append(self._update_partner(replica, ranking, survey))
         await gather_all(
             *(self._request_acquisitions(name, batch) for name, batch in acquisitions.items()),
+            *(self._report_settled(link, settled, survey) for link in self._node.links),
             *(self._evict_surplus(vouchers, batch) for vouchers, batch in evictions.items()),
         )
         await self._index.record_attempts(settled, unsettled)
@@ -136,6 +137,10 @@ class Repairer:
     async def _request_acquisitions(self, hub_name: str, replicas: list[Replica]) -> None:
         request = AcquireReplicas([replica.get_upload() for replica in replicas])
         await call_each((link for link in self._node.links if link.name == hub_name), request)
+
+    async def _report_settled(self, link: HubLink, settled: list[Replica], survey: Survey) -> None:
+        if segment_ids := [replica.id for replica in settled if link.name in survey.holders[replica.id]]:
+            await call_each([link], ReportSettled(segment_ids))
 
     async def _evict_surplus(self, voucher_names: Sequence[str], replicas: list[Replica]) -> None:
         for segment_ids in split_by_size(replicas):

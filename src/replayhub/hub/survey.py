@@ -13,6 +13,7 @@ from replayhub.transport.messages.replication import (
     AcquireReplicas,
     Holdings,
     ReportCorruption,
+    ReportSettled,
     SurveyReplicas,
     VouchForReplicas,
 )
@@ -74,6 +75,12 @@ class Surveyor:
             replicas = self._index.get_replicas(upload.id for upload in request.segments)
             held = [replica for replica in replicas if replica.state == ReplicaState.HELD]
             await self._index.schedule_checks(replica.id for replica in held if not self._replicas.has_file(replica))
+        return Empty()
+
+    async def handle_settled_report(self, _principal: Principal, request: ReportSettled) -> Empty:
+        await self._index.schedule_checks(
+            replica.id for replica in self._index.get_replicas(request.ids) if replica.due
+        )
         return Empty()
 
     async def handle_corruption_report(self, _principal: Principal, request: ReportCorruption) -> Empty:

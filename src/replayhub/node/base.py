@@ -9,7 +9,7 @@ from typing import Any, TypeVar, cast
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.database import Transaction
-from replayhub.catalog.settings import Setting
+from replayhub.catalog.settings import AnySetting, Credential, HubMember, Setting
 from replayhub.concurrency import repeat_forever
 from replayhub.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
 from replayhub.node.audit import CatalogAuditor
@@ -146,6 +146,11 @@ class Node(abc.ABC):
         adds, next_position = self.catalog.list_page(position, request.filter.matches)
         next_page_token = None if next_position is None else f"{generation}:{next_position}"
         return SegmentPage(list(map(SegmentEntry.from_add, adds)), next_page_token)
+
+    def list_bootstrap_settings(self) -> list[AnySetting]:
+        """Return what this node would need to reach its hubs with an empty catalog."""
+        needed_types = (HubMember, Credential) if self.catalog.settings.get(HubMember, self.name) else HubMember
+        return [setting for setting in self.catalog.settings.list_settings() if isinstance(setting, needed_types)]
 
     def get_common_status(self) -> dict[str, Any]:
         """Return the fields of `NodeStatus` that do not depend on the role."""

@@ -36,6 +36,12 @@ class AcquireReplicas(Request[Empty]):
     segments: Annotated[list[Upload], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
 
 
+class ReportSettled(Request[Empty]):
+    """States that both homes hold `ids`, so that a holder that is waiting for this need not wait for its next retry."""
+
+    ids: SegmentIds
+
+
 class ReportCorruption(Request[Empty]):
     """States that bytes which the hub sent failed verification (R7)."""
 
