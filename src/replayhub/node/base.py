@@ -20,6 +20,7 @@ from replayhub.node.follower import CatalogFollower
 from replayhub.node.links import HubLink, HubLinks
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
+from replayhub.store.volume import QUARANTINE
 from replayhub.transport.messages.base import Empty, R, Request
 from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentPage
 from replayhub.transport.messages.sync import HubState, Ping
@@ -56,6 +57,7 @@ class Node(abc.ABC):
         self.cache = SegmentCache(cache_files, self.get_cache_capacity, self.catalog.check_not_pruned)
         self.fetcher = SegmentFetcher(self.catalog, self.cache, self.list_sources, self.start_task)
         self.catalog.prune_listeners.append(self._discard_cached_on_commit)
+        self._has_new_prunes = asyncio.Event()
         self._task_group: asyncio.TaskGroup | None = None
         self._tasks: dict[asyncio.Task[Any], None] = {}
 
@@ -85,6 +87,7 @@ class Node(abc.ABC):
                 await self.disk.save()
                 self.start_task(self.cache.load_entries())
                 self.start_task(repeat_forever(self.cache.delete_discarded))
+                self.start_task(repeat_forever(self._delete_pruned_from_quarantine))
                 self.start_task(repeat_forever(self.auditor.run_pass))
                 self.start_task(repeat_forever(self.auditor.repair_damaged_rows, ROW_REPAIR_INTERVAL_SECONDS))
                 for work in self.list_background_work():
@@ -167,3 +170,13 @@ class Node(abc.ABC):
 
     def _discard_cached_on_commit(self, transaction: Transaction, segment_ids: list[str]) -> None:
         transaction.on_commit(lambda: self.cache.discard(segment_ids))
+        transaction.on_commit(self._has_new_prunes.set)
+
+    async def _delete_pruned_from_quarantine(self) -> None:
+        self._has_new_prunes.clear()
+        volume, run_blocking = self.durable_files.volume, self.environment.run_blocking
+        prunes = self.catalog.look_up(await run_blocking(lambda: volume.list_ids(QUARANTINE))).prunes
+        # R5: a prune is in effect. Where a replica or outbox file exists too, its owner deletes both.
+        if orphan_ids := [segment_id for segment_id in prunes if volume.get_status(segment_id) is None]:
+            await run_blocking(lambda: volume.delete_files(orphan_ids))
+        await self._has_new_prunes.wait()

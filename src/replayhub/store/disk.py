@@ -12,7 +12,7 @@ from typing import Self
 
 from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.names import is_segment_id
-from replayhub.store.volume import Chunk, FileStatus
+from replayhub.store.volume import QUARANTINE, Chunk, FileStatus
 
 MAX_QUARANTINED_FILE_COUNT = 100
 
@@ -101,7 +101,7 @@ class DiskVolume:
         self.is_durable = is_durable
         # R5: temporary files were never published, so no acknowledgement counted them.
         shutil.rmtree(root / "tmp", ignore_errors=True)
-        for name in ("tmp", "quarantine"):
+        for name in ("tmp", QUARANTINE):
             (root / name).mkdir(parents=True, exist_ok=True)
         self._shards = {path.name for path in root.glob("??")}
         if is_durable:
@@ -146,7 +146,8 @@ class DiskVolume:
 
     @translate_os_errors()
     def list_ids(self, shard: str) -> list[str]:
-        return sorted(path.name for path in (self.root / shard).glob(f"{shard}*") if is_segment_id(path.name))
+        pattern = "*" if shard == QUARANTINE else f"{shard}*"
+        return sorted(path.name for path in (self.root / shard).glob(pattern) if is_segment_id(path.name))
 
     @translate_os_errors()
     def sync_file(self, segment_id: str) -> None:
@@ -168,11 +169,12 @@ class DiskVolume:
     @translate_os_errors()
     def delete_files(self, segment_ids: Iterable[str]) -> None:
         for segment_id in segment_ids:
+            (self.root / QUARANTINE / segment_id).unlink(missing_ok=True)
             Path(self.get_path(segment_id)).unlink(missing_ok=True)
 
     @translate_os_errors()
     def quarantine_file(self, segment_id: str) -> None:
-        directory = self.root / "quarantine"
+        directory = self.root / QUARANTINE
         with contextlib.suppress(FileNotFoundError):
             Path(self.get_path(segment_id)).replace(directory / segment_id)
             # Quarantined files failed verification, so none of them counts as a copy.

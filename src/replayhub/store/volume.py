@@ -10,6 +10,7 @@ from typing import NamedTuple, Protocol, Self
 Chunk = bytes | bytearray | memoryview
 
 SHARDS = tuple(f"{index:02x}" for index in range(256))
+QUARANTINE = "quarantine"
 
 
 class FileStatus(NamedTuple):
@@ -54,7 +55,7 @@ class Volume(Protocol):
     def get_free_bytes(self) -> int: ...
 
     def list_ids(self, shard: str) -> list[str]:
-        """Return the IDs that start with `shard`, in order."""
+        """Return the IDs that start with `shard`, in order; for QUARANTINE, those of the quarantined files."""
 
     def sync_file(self, segment_id: str) -> None: ...
 
@@ -64,7 +65,8 @@ class Volume(Protocol):
     def move_file(self, segment_id: str, destination: Self) -> bool:
         """Move a file to another volume of the same node, and return whether it existed."""
 
-    def delete_files(self, segment_ids: Iterable[str]) -> None: ...
+    def delete_files(self, segment_ids: Iterable[str]) -> None:
+        """Delete the files of `segment_ids`, quarantined ones included."""
 
     def quarantine_file(self, segment_id: str) -> None:
         """Move a damaged file, if it exists, to where it is never served but an operator can inspect it."""
