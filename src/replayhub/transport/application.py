@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 from granian.rsgi import RSGIProtocolClosed, RSGIReadError, Scope
 
+from replayhub.concurrency import cancel_tasks
 from replayhub.errors import (
     AuthenticationError,
     InvalidRequestError,
@@ -137,8 +138,20 @@ class Application:
     def __init__(self, service: Service) -> None:
         self._service = service
         self._request_types = {get_request_path(request_type): request_type for request_type in service.routes}
+        self._request_tasks: set[asyncio.Task[Any] | None] = set()
 
     async def __call__(self, scope: Scope, protocol: Any) -> None:
+        self._request_tasks.add(task := asyncio.current_task())
+        try:
+            await self._answer_request(scope, protocol)
+        finally:
+            self._request_tasks.discard(task)
+
+    async def cancel_requests(self) -> None:
+        """End the requests that outlive the server, such as those whose client has disconnected."""
+        await cancel_tasks(filter(None, self._request_tasks))
+
+    async def _answer_request(self, scope: Scope, protocol: Any) -> None:
         exchange = Exchange(scope, protocol)
         try:
             await self._dispatch(exchange)

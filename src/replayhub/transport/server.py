@@ -51,6 +51,7 @@ class Endpoint:
             for server in servers:
                 server.stop()  # type: ignore[no-untyped-call]
             await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_SECONDS)
+            await application.cancel_requests()
 
     def _create_server(self, application: Application) -> Server:
         return Server(
