@@ -1,7 +1,7 @@
 """A bounded cache of segment files.
 
 A cached file never counts as a copy, so it needs no fsync and may be deleted at any time. In return it is trusted only
-while this process has verified it recently and its size and modification time are unchanged.
+while this process has verified it recently and its size and change time are unchanged.
 """
 
 import asyncio
@@ -72,7 +72,7 @@ class SegmentCache:
         return True
 
     def get_verified_time(self, segment_id: str) -> int | None:
-        """Return the modification time, in nanoseconds, with which the file is trusted."""
+        """Return the change time, in nanoseconds, with which the file is trusted."""
         entry = self._entries.get(segment_id)
         return entry.status.modified_ns if entry and entry.trusted_until > get_time() else None
 
