@@ -3,6 +3,7 @@
 from tests.harness.commands import run_cli
 from tests.harness.network import Network
 from tests.harness.segments import (
+    compute_sorted_hashes,
     create_arrays,
     create_segment,
     get_sorted_ids,
@@ -14,6 +15,7 @@ from tests.harness.waiting import wait_until
 
 __all__ = [
     "Network",
+    "compute_sorted_hashes",
     "create_arrays",
     "create_segment",
     "get_sorted_ids",

@@ -104,6 +104,9 @@ class Network(LocalNetwork):
     def run_admin_cli(self, *arguments, **options):
         return run_cli(*arguments, "--kit", self.admin_kit, **options)
 
+    def wait_until_verified(self):
+        wait_until(lambda: self.run_admin_cli("verify", expected_exit_code=None).returncode == 0)
+
     def wait_until_listed(self, expected_ids, nodes=None):
         """Wait until each of `nodes`, by default every running node, lists exactly `expected_ids`."""
         for node in nodes or [node for node in self.nodes.values() if node.is_running]:

@@ -1,6 +1,7 @@
 """One node of a test network, with the faults of its process, disk and clock."""
 
 import contextlib
+import os
 import shutil
 import signal
 import tempfile
@@ -14,6 +15,15 @@ from replayhub.deployment.local_network import LocalNode
 from replayhub.transport.messages.status import GetStatus, ListSegments
 
 CLOCK_SKEW_DIRECTORY = Path(__file__).with_name("clock_skew")
+
+
+def flip_bit(path):
+    """Damage a file, and keep its size and modification time."""
+    status, data = path.stat(), bytearray(path.read_bytes())
+    data[-1] ^= 1
+    with path.open("r+b") as file:
+        file.write(data)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 class Node(LocalNode):
@@ -98,3 +108,7 @@ class Node(LocalNode):
     def find_segment_files(self, segment_id, volume="*"):
         """`volume` is "segments" for replicas and the outbox, or "cache"."""
         return list(self.data_path.glob(f"{volume}/**/*{segment_id}*"))
+
+    def list_temporary_files(self):
+        """Return the files of incoming transfers."""
+        return list(self.data_path.glob("*/tmp/*"))

@@ -3,6 +3,7 @@
 import itertools
 
 import numpy as np
+from blake3 import blake3
 
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.base import Upload
@@ -42,3 +43,8 @@ def create_segment(size_bytes=1000, task="liver"):
 
 def upload_segment(channel, segment):
     return channel.put_segment(Upload(segment.id, segment.size, "uploader"), segment.buffers).status
+
+
+def compute_sorted_hashes(segments):
+    """Like `get_sorted_ids`, but from the delivered bytes."""
+    return sorted(blake3(segment.data).hexdigest() for segment in segments)

@@ -3,9 +3,8 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from blake3 import blake3
 
-from tests.harness import get_sorted_ids, publish_saved, pull_segments
+from tests.harness import compute_sorted_hashes, get_sorted_ids, publish_saved, pull_segments
 
 
 def test_resumed_agent_learns_each_segment_once_after_every_node_was_killed(start_network):
@@ -86,7 +85,7 @@ def test_agents_pull_a_backlog_larger_than_the_cache(start_network):
         for segment in network.open_agent(kit.stem, kit=kit).pull():
             segments.append(segment)
             assert network.sites[1].get_status().cache_bytes <= 3_000_000
-        return sorted(blake3(segment.data).hexdigest() for segment in segments)  # Most files are evicted by now.
+        return compute_sorted_hashes(segments)  # Most files are evicted by now.
 
     with ThreadPoolExecutor(2) as executor:
         kits = network.get_agent_kit("site-2"), network.create_remote_kit("site-2")

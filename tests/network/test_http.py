@@ -33,7 +33,7 @@ def send_request(*arguments, **options):
 
 
 def list_temporary_files(network):
-    return list(network.directory.glob("*/data/*/tmp/*"))
+    return [path for node in network.nodes.values() for path in node.list_temporary_files()]
 
 
 def assert_not_stored(network, segment_id):
