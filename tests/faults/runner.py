@@ -1,0 +1,51 @@
+"""Runs the load and the fault scenarios on a local network of real processes."""
+
+import itertools
+import time
+
+from tests.faults.history import Recorder
+from tests.faults.injector import SCENARIOS, Injector
+from tests.faults.learner import TASKS
+from tests.faults.workload import Workload
+from tests.harness import Network
+
+HUB_COUNT = 4
+SITE_COUNT = 2
+SEGMENT_BYTES = 10_000
+RETAINED_SEGMENT_COUNT = 100
+STORAGE_CAP_BYTES = 1_500_000
+
+
+def run_fault_test(directory, seed, duration_seconds, scenarios=SCENARIOS, use_storage_cap=False):
+    """Start scenarios in a seeded order for `duration_seconds`, and return the path of the history."""
+    history_path, hub_config = directory / "history.jsonl", {"repair_delay": "2s"}
+    recorder = Recorder(history_path)
+    if use_storage_cap:
+        hub_config["storage_cap"] = f"{STORAGE_CAP_BYTES} B"
+        recorder.record_event("storage_cap", size=STORAGE_CAP_BYTES, count=HUB_COUNT)
+        scenarios = [name for name in scenarios if name != "hub_replacement"]  # It would change each cap's headroom.
+    network = Network(
+        directory / "network",
+        HUB_COUNT,
+        SITE_COUNT,
+        hub_config=hub_config,
+        site_config={"prefetch_tasks": list(TASKS[:-1])},  # The last task is downloaded on demand.
+        use_proxy=True,
+    )
+    workload = Workload(network.directory, recorder, seed, SEGMENT_BYTES)
+    with workload.record_failure(), network:
+        network.start_nodes()
+        injector = Injector(network, workload)
+        workload.start_clients(round_seconds=0.4)
+        workload.start_thread(0.2, injector.scanner.record_replica_counts)
+        if not use_storage_cap:
+            workload.start_thread(0.5, workload.prune_oldest, workload.create_random("prune"), RETAINED_SEGMENT_COUNT)
+        names = itertools.cycle(workload.create_random("order").sample(scenarios, len(scenarios)))
+        end_time = time.monotonic() + duration_seconds
+        try:
+            while time.monotonic() < end_time:
+                injector.run_scenario(next(names))
+        finally:
+            workload.stop_clients()
+        workload.record_final_state()
+    return history_path
