@@ -60,7 +60,8 @@ def check_convergence(history):
     listings = history.select_events("final_listing")
     expected_ids = history.get_first_times("saved").keys() - history.prunable_ids
     if len({listing.ids for listing in listings}) != 1:
-        yield f"The final listings differ or are absent: { ({listing.node: len(listing.ids) for listing in listings}) }."
+        counts = {listing.node: len(listing.ids) for listing in listings}
+        yield f"The final listings differ or are absent. Their sizes: {counts}."
     for listing in listings:
         if wrong_ids := (expected_ids - listing.ids) | (listing.ids & history.get_first_times("pruned").keys()):
             yield f"The final listing of {listing.node} is wrong about {sorted(wrong_ids)[:5]}."

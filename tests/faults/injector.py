@@ -1,4 +1,4 @@
-"""The fault scenarios. Each starts on a healthy network, runs beside the load, and adds requests that suit its fault."""
+"""The fault scenarios. Each starts on a healthy network under load, and adds requests that suit its fault."""
 
 import contextlib
 import shutil
