@@ -6,7 +6,7 @@ from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 
 from replayhub.catalog.settings import HubMember
 from replayhub.concurrency import KeyedLock, get_time
-from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
@@ -58,13 +58,16 @@ class ReplicaStore:
         cap_bytes = self.get_bytes_under_cap()
         return disk_bytes if cap_bytes is None else min(disk_bytes, cap_bytes)
 
-    @contextlib.asynccontextmanager
-    async def _reserve_space(self, size: int) -> AsyncIterator[None]:
+    def _check_space(self, size: int) -> None:
         self._check_active()
         self._last_requested_bytes, self._last_request_time = size, get_time()
         if size > self._get_spare_bytes():
             # R10: a full hub refuses. It never prunes to admit a transfer.
             raise StorageFullError(f"Hub {self._node.name} has no room for {size} bytes on its disk or under its cap.")
+
+    @contextlib.asynccontextmanager
+    async def _reserve_space(self, size: int) -> AsyncIterator[None]:
+        self._check_space(size)
         self._reserved_bytes += size
         try:
             await self._node.cache.make_room(0, extra_disk_bytes=size)
@@ -98,29 +101,20 @@ class ReplicaStore:
         self._node.cache.discard([upload.id])
 
     async def acquire(self, replica: Replica) -> None:
-        """Turn a missing replica into a held one, from this hub's cache or from a peer."""
-        cache = self._node.cache
-        with cache.pin(replica.id):
-            async with self._reserve_space(replica.size):
-                if not await self._files.verify_file(replica.id):
-                    await self._node.fetcher.fetch_segment(replica.id)
-                async with self._locks.hold(replica.id):
-                    if self.index.get_state(replica.id) == ReplicaState.MISSING:
-                        await cache.move_out(replica.id, self._volume)
-                        await self._promote_file(replica)
+        """Turn a missing replica into a held one, from this hub's cache or from a peer.
 
-    async def _promote_file(self, replica: Replica) -> None:
-        """A cached file was never synced, so it counts as a replica only after these steps."""
+        A cached file is copied, not renamed: if its writeback has ever failed, a later fsync would still succeed.
+        """
+        self._check_space(replica.size)
         try:
-            await self._files.run_blocking(lambda: self._volume.sync_file(replica.id))
-            await self._files.run_blocking(lambda: self._volume.sync_names([replica.id]))
-            header = await self._files.verify_file(replica.id)
-        except UnavailableError:
-            header = None  # A second fsync could report success for pages that the first one lost.
-        if header is None:
-            await self._files.run_blocking(lambda: self._volume.quarantine_file(replica.id))
-            raise UnavailableError(f"The new replica of {replica.id} could not be synced and verified.")
-        await self.index.insert_held([replica._replace(size=header.size).get_upload()])
+            async with self._node.open_segment_file(replica.id, may_fetch=True) as source:
+                upload = replica._replace(size=source.size).get_upload()
+                async with self.create_incoming(upload) as incoming:
+                    await self.store(incoming, upload, source.read_chunks(0, source.size))
+        except InvalidRequestError:
+            await self.verify_replica(replica.id)
+            await self._node.cache.verify_entry(replica.id)
+            raise
 
     async def adopt_files(self, shard: str) -> None:
         """Give rows to files that have none. R5: absence from the database is no reason to delete a file."""
@@ -157,9 +151,9 @@ class ReplicaStore:
         return self.list_held(verified_ids)
 
     async def verify_replica(self, segment_id: str) -> SegmentHeader | None:
-        """Hash a held replica, and return its header if it is good. Otherwise quarantine it and schedule its repair."""
+        """Hash a replica, and return its header if it is good. Otherwise quarantine it and schedule its repair."""
         async with self._locks.hold(segment_id):
-            if self.index.get_state(segment_id) != ReplicaState.HELD:
+            if self.index.get_state(segment_id) != ReplicaState.HELD and not self._volume.get_status(segment_id):
                 return None
             header = await self._files.verify_file(segment_id)
             if header is None:

@@ -52,9 +52,8 @@ class Sessions:
         """Return the cursor and session of `request`, if it is from the process that owns the agent name."""
         self._node.check_ready()
         cursor = self._cursors.get_or_create(request.agent)
-        session = cursor.session
-        if request.session in cursor.fenced_session_ids or (session and session.id != request.session):
-            raise self._create_fenced_error(request.agent)
+        self._check_not_fenced(cursor, request.session)
+        session = cursor.session if cursor.session and cursor.session.id == request.session else None
         if session and isinstance(request, Pull | Commit | CreateCheckpoint):
             if request.batch_number < max(1, session.batch_number):
                 raise ConflictError(f"batch_number is {request.batch_number}; expected {session.batch_number + 1}.")
@@ -75,8 +74,9 @@ class Sessions:
 
     async def _open_session(self, cursor: Cursor, request: OpenAgent) -> Cursor:
         fenced_ids = cursor.fenced_session_ids
-        is_taken_over = cursor.session and request.previous_session not in {None, cursor.session.id}
-        if is_taken_over or request.session in fenced_ids:
+        if cursor.session and request.previous_session:
+            self._check_not_fenced(cursor, request.previous_session)
+        if request.session in fenced_ids:
             raise self._create_fenced_error(request.agent)
         if request.checkpoint:
             committed = await self._import_checkpoint(request.agent, request.checkpoint)
@@ -172,6 +172,13 @@ class Sessions:
         self._uncovered_cursors[agent_name] = checkpoint.cursor
         await self._node.disk.begin_recovery(f"agent {agent_name} has a checkpoint that is newer than its catalog")
         raise UnavailableError(f"{self._node.name} must recover its catalog before it can load this checkpoint.")
+
+    def _check_not_fenced(self, cursor: Cursor, session_id: str) -> None:
+        """A session that was lost with the disk may replace an unused one, which a delayed request can have opened."""
+        current, fenced_ids = cursor.session, cursor.fenced_session_ids
+        may_be_lost = len(fenced_ids) < FENCED_SESSION_COUNT and not (current and current.batch_number)
+        if session_id in fenced_ids or (current and current.id != session_id and not may_be_lost):
+            raise self._create_fenced_error(cursor.agent)
 
     def _create_fenced_error(self, agent_name: str) -> AgentFencedError:
         return AgentFencedError(
