@@ -35,6 +35,10 @@ class HashMismatchError(InvalidSegmentError):
     http_status = 422
 
 
+class SchemaMismatchError(InvalidSegmentError):
+    """The segment does not match the schema of its task."""
+
+
 class InvalidCheckpointError(InvalidRequestError):
     """A checkpoint is damaged, or belongs to another agent, site or network."""
 

@@ -5,6 +5,8 @@ from typing import Literal, TypeVar, cast
 
 import msgspec
 
+from replayhub.segment.header import Column
+
 Role = Literal["agent", "site", "hub", "operator"]
 
 
@@ -52,7 +54,37 @@ class SiteRegistration(Setting, frozen=True, kw_only=True):
     disk_generation: int
 
 
-AnySetting = HubMember | StorageCap | Credential | SiteRegistration
+class ColumnSchema(msgspec.Struct, frozen=True):
+    dtype: str  # As in a segment header, such as "F32".
+    shape: tuple[int | None, ...] = ()  # Of one row. None allows any length.
+
+    @classmethod
+    def from_column(cls, column: Column) -> "ColumnSchema":
+        return cls(column.dtype, column.shape[1:])
+
+    def __str__(self) -> str:
+        return f"{self.dtype}[{', '.join('any' if length is None else str(length) for length in self.shape)}]"
+
+    def accepts(self, actual: "ColumnSchema") -> bool:
+        return (self.dtype, len(self.shape)) == (actual.dtype, len(actual.shape)) and all(
+            expected in {None, length} for expected, length in zip(self.shape, actual.shape, strict=True)
+        )
+
+    def create_smallest_column(self, name: str) -> Column:
+        return Column(name, self.dtype, (1, *(length or 0 for length in self.shape)))
+
+
+class TaskSchema(Setting, frozen=True, kw_only=True):
+    """The exact columns of a task's new segments. A removed schema has none."""
+
+    columns: dict[str, ColumnSchema]
+
+
+class SchemaPolicy(Setting, frozen=True, kw_only=True):
+    is_required: bool  # Segments of a task without a schema are refused.
+
+
+AnySetting = TaskSchema | SchemaPolicy | HubMember | StorageCap | Credential | SiteRegistration
 S = TypeVar("S", bound=Setting)
 
 _decoder: msgspec.msgpack.Decoder[AnySetting] = msgspec.msgpack.Decoder(AnySetting)

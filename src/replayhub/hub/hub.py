@@ -21,6 +21,7 @@ from replayhub.hub.readiness import Readiness
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.schema_requests import SchemaRequests
 from replayhub.hub.scrub import Scrubber
 from replayhub.hub.site_reports import SiteReports
 from replayhub.hub.survey import Surveyor
@@ -30,9 +31,10 @@ from replayhub.hub.upload import UploadReceiver
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
+from replayhub.node.schemas import enforce_schema
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.messages import admin, replication, status, sync
+from replayhub.transport.messages import admin, replication, safety, status, sync
 from replayhub.transport.messages.base import Request, Upload, UploadResult
 from replayhub.transport.service import Principal, Route, SegmentSource
 
@@ -82,6 +84,7 @@ class Hub(Node):
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
+        schemas = SchemaRequests(self.author)
         catalog = CatalogRequests(self, self.author, self.sync)
         return {
             sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
@@ -101,6 +104,8 @@ class Hub(Node):
             admin.LookUpSegments: Route(OPERATORS, catalog.handle_look_up),
             admin.PruneSegments: Route(OPERATORS, catalog.handle_prune),
             admin.GetPrunePropagation: Route(OPERATORS, catalog.handle_get_propagation),
+            safety.SetSchema: Route(OPERATORS, schemas.handle_set),
+            safety.SetSchemaPolicy: Route(OPERATORS, schemas.handle_set_policy),
             admin.AuditCatalog: Route(OPERATORS, catalog.handle_audit),
             admin.ScrubReplicas: Route(OPERATORS, self.scrubber.handle_scrub),
             admin.CountCopies: Route(OPERATORS, self.surveyor.handle_count_copies),
@@ -162,7 +167,10 @@ class Hub(Node):
                 return await self.uploads.store_second_copy(upload, chunks)
         principal.require_role("site")
         self.check_ready()
-        async with self.upload_pool.admit(principal.name):
+        async with (
+            self.upload_pool.admit(principal.name),
+            contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
+        ):
             return await self.uploads.save_segment(msgspec.structs.replace(upload, site=principal.name), chunks)
 
     @contextlib.asynccontextmanager

@@ -13,6 +13,7 @@ _SCHEMA = """
 CREATE TABLE IF NOT EXISTS cursors (
     agent TEXT PRIMARY KEY, handed BLOB NOT NULL, delivered BLOB NOT NULL, committed BLOB NOT NULL,
     details BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB NOT NULL, fenced BLOB NOT NULL);
 """
 
 
@@ -57,7 +58,25 @@ class CursorStore:
 
     def get_or_create(self, agent_name: str) -> Cursor:
         """R16: a name that is new here may have been in use on a disk that was lost."""
-        return self.by_agent.get(agent_name) or Cursor(agent_name, handed=self._get_presumed_handed())
+        if cursor := self.by_agent.get(agent_name):
+            return cursor
+        cursor = Cursor(agent_name, handed=self._get_presumed_handed())
+        sql = "SELECT handed, fenced FROM removed_agents WHERE agent = ?"
+        for handed, fenced in self._database.query(sql, agent_name):
+            fenced_ids = msgspec.msgpack.decode(fenced, type=tuple[str, ...])
+            cursor = replace(cursor, handed=cursor.handed | DotSet.deserialize(handed), fenced_session_ids=fenced_ids)
+        return cursor
+
+    async def remove(self, cursor: Cursor) -> None:
+        """R14: `handed` outlives the cursor, so a later use of the name gets nothing twice as unseen."""
+
+        def remove_cursor(transaction: Transaction) -> None:
+            row = cursor.agent, cursor.handed.serialize(), msgspec.msgpack.encode(cursor.fenced_session_ids)
+            transaction.execute("INSERT OR REPLACE INTO removed_agents VALUES (?, ?, ?)", *row)
+            transaction.execute("DELETE FROM cursors WHERE agent = ?", cursor.agent)
+            transaction.on_commit(lambda: self.by_agent.pop(cursor.agent, None))
+
+        await self._database.write(remove_cursor)
 
     def _get_presumed_handed(self) -> DotSet:
         data = self._database.get_value("presumed_handed", bytes)

@@ -132,6 +132,21 @@ class Outbox:
                 await self._files.run_blocking(lambda: self._files.volume.quarantine_file(segment_id))
                 self._remove_entry(segment_id)
 
+    async def discard_entry(self, segment_id: str) -> bool:
+        """Delete an entry, and return whether it existed."""
+
+        def delete_durably() -> None:
+            self._files.volume.delete_files([segment_id])
+            self._files.volume.sync_names([segment_id])
+
+        async with self._locks.hold(segment_id):
+            if segment_id not in self.entries:
+                return False
+            # The site's own user withdraws the publication. The deletion is synced, so no restart queues it again.
+            await self._files.run_blocking(delete_durably)
+            self._remove_entry(segment_id)
+            return True
+
     def _remove_entry(self, segment_id: str) -> None:
         self.used_bytes -= self.entries.pop(segment_id).upload.size
         self.changed.notify()

@@ -31,12 +31,19 @@ from replayhub.transport.messages.agent import (
     Start,
 )
 from replayhub.transport.messages.base import Empty
+from replayhub.transport.messages.safety import RemoveAgent
 from replayhub.transport.service import Principal
 
 CHECKPOINT_VERSION = 1
 FENCED_SESSION_COUNT = 8
 MAX_AGENT_COUNT = 1000
 MAX_REJECTION_COUNT = 1000
+
+
+def _list_ended_sessions(cursor: Cursor) -> tuple[str, ...]:
+    """Return the `fenced_session_ids` that apply once the present session has ended."""
+    present_ids = (cursor.session.id,) if cursor.session else ()
+    return (present_ids + cursor.fenced_session_ids)[:FENCED_SESSION_COUNT]
 
 
 class Sessions:
@@ -76,7 +83,8 @@ class Sessions:
         fenced_ids = cursor.fenced_session_ids
         if cursor.session and request.previous_session:
             self._check_not_fenced(cursor, request.previous_session)
-        if request.session in fenced_ids:
+        was_removed = request.agent not in self._cursors.by_agent and request.previous_session in fenced_ids
+        if request.session in fenced_ids or was_removed:
             raise self._create_fenced_error(request.agent)
         if request.checkpoint:
             committed = await self._import_checkpoint(request.agent, request.checkpoint)
@@ -85,9 +93,10 @@ class Sessions:
         else:
             committed = await self._select_skipped(request.start)
         if request.agent not in self._cursors.by_agent and len(self._cursors.by_agent) >= MAX_AGENT_COUNT:
-            raise LimitExceededError(f"{self._node.name} already has {MAX_AGENT_COUNT} agent names. Reuse one of them.")
-        if cursor.session:
-            fenced_ids = (cursor.session.id, *fenced_ids[: FENCED_SESSION_COUNT - 1])
+            raise LimitExceededError(
+                f"{self._node.name} already has {MAX_AGENT_COUNT} agent names, which is the limit. "
+                "Retire one with 'replayhub agent remove'."
+            )
         # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
         return replace(
             cursor,
@@ -95,8 +104,16 @@ class Sessions:
             delivered=committed,
             committed=committed,
             session=Session(request.session),
-            fenced_session_ids=fenced_ids,
+            fenced_session_ids=_list_ended_sessions(cursor),
         )
+
+    async def handle_remove(self, _principal: Principal, request: RemoveAgent) -> Empty:
+        async with self._cursors.locks.hold(request.agent):
+            cursor = self._cursors.by_agent.get(request.agent)
+            if cursor is None:
+                raise NotFoundError(f"{self._node.name} has no agent {request.agent}. See 'replayhub agent list'.")
+            await self._cursors.remove(replace(cursor, fenced_session_ids=_list_ended_sessions(cursor)))
+            return Empty()
 
     async def _select_skipped(self, start: Start) -> DotSet:
         """Return what a new agent does not need to learn."""
@@ -181,6 +198,8 @@ class Sessions:
             raise self._create_fenced_error(cursor.agent)
 
     def _create_fenced_error(self, agent_name: str) -> AgentFencedError:
+        if agent_name not in self._cursors.by_agent:
+            return AgentFencedError(f"Agent {agent_name} was removed from {self._node.name}.")
         return AgentFencedError(
             f"Another process has opened agent {agent_name} at {self._node.name}. Give each process its own name."
         )

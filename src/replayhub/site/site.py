@@ -15,6 +15,7 @@ from replayhub.node.links import HubLink
 from replayhub.site import prefetch, reporter
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
+from replayhub.site.egress import Egress
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.outbox import Outbox
 from replayhub.site.prune_feed import list_prunes
@@ -23,7 +24,7 @@ from replayhub.site.sessions import Sessions
 from replayhub.site.uploader import ARRIVAL_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.messages import agent, status
+from replayhub.transport.messages import agent, safety, status
 from replayhub.transport.messages.base import Empty, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
@@ -52,7 +53,8 @@ class Site(Node):
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
         self.outbox = Outbox(self, options.outbox_bytes)
-        self.uploader = Uploader(self, self.outbox)
+        self.egress = Egress(self, self.outbox)
+        self.uploader = Uploader(self, self.outbox, self.egress)
         self.cursors = CursorStore(self.database)
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
         self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
@@ -77,6 +79,10 @@ class Site(Node):
             agent.GetReceipts: Route(AGENTS, self.outbox.handle_get_receipts),
             agent.Flush: Route(AGENTS, self.outbox.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
+            safety.ListSchemas: Route(AGENTS, self.egress.handle_list_schemas),
+            safety.ListOutbox: Route(AGENTS, self.egress.handle_list_outbox, needs_readiness=False),
+            safety.DiscardOutbox: Route(AGENTS, self.egress.handle_discard, needs_readiness=False),
+            safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
             status.ListSegments: Route(AGENTS, self._handle_list_segments),
             status.GetStatus: Route(AGENTS, self._handle_get_status, needs_readiness=False),
         }
@@ -87,6 +93,7 @@ class Site(Node):
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
+            self.egress.release_held_entries(),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
             *(repeat_forever(self.uploader.upload_arrival) for _ in range(ARRIVAL_CONCURRENCY)),
@@ -117,7 +124,7 @@ class Site(Node):
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
         async with self.publish_pool.admit(upload.agent):
-            return await self.outbox.enqueue(upload, chunks)
+            return await self.egress.enqueue(upload, chunks)
 
     @contextlib.asynccontextmanager
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:

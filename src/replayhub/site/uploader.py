@@ -10,6 +10,7 @@ from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableErro
 from replayhub.node.base import Node
 from replayhub.node.hedging import TransferHedger
 from replayhub.node.links import HubLink
+from replayhub.site.egress import Egress
 from replayhub.site.outbox import Outbox
 from replayhub.store.files import ChunkReader, IncomingSegment
 from replayhub.transport.messages.base import Upload
@@ -23,7 +24,8 @@ MAX_RETRY_SECONDS = 3.0
 
 
 class Uploader:
-    def __init__(self, node: Node, outbox: Outbox) -> None:
+    def __init__(self, node: Node, outbox: Outbox, egress: Egress) -> None:
+        self._egress = egress
         self._node = node
         self._outbox = outbox
         self._hedger = TransferHedger()
@@ -32,16 +34,16 @@ class Uploader:
 
     def _find_next(self) -> Upload | None:
         waiting = (entry.upload for entry in self._outbox.entries.values() if entry.upload.id not in self._active_ids)
-        return next(waiting, None)
+        return next((upload for upload in waiting if upload.id not in self._egress.held_ids), None)
 
     def _find_arrival(self) -> IncomingSegment | None:
         """Return a publication in progress that can be uploaded without overtaking a queued segment."""
-        if not self._outbox.entries.keys() <= self._active_ids:
+        if not self._outbox.entries.keys() <= self._active_ids | self._egress.held_ids:
             return None
         return next((incoming for incoming in self._outbox.arrivals if incoming.id not in self._active_ids), None)
 
     def _list_hubs(self, segment_id: str) -> list[HubLink]:
-        links = self._node.list_sources(segment_id)
+        links = filter(self._egress.may_upload_to, self._node.list_sources(segment_id))
         return [link for link in links if link.is_accepting and link.state and link.state.has_peer]
 
     async def upload_next(self) -> None:
@@ -58,7 +60,8 @@ class Uploader:
         except SegmentPrunedError:
             await self._outbox.complete_entry(upload.id, "pruned")
         except ReplayHubError as error:
-            await self._postpone(upload, error)
+            if upload.id in self._outbox.entries and upload.id not in self._egress.held_ids:
+                await self._postpone(upload, error)
         finally:
             self._active_ids.remove(upload.id)
 
@@ -92,9 +95,11 @@ class Uploader:
 
     async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
         async def send_segment(link: HubLink) -> None:
+            self._egress.record_transmission(upload.id)
             async with contextlib.aclosing(read_chunks(0, upload.size)) as chunks:
                 await link.channel.put_segment(upload, chunks)
 
+        await self._egress.check_upload(upload, read_chunks)
         await self._hedger.run_transfer(send_segment, self._list_hubs(upload.id), upload.size)
 
     async def _postpone(self, upload: Upload, error: ReplayHubError) -> None:

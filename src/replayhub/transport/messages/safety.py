@@ -1,0 +1,69 @@
+"""Requests that control what leaves a site: task schemas, the outbox and agents."""
+
+from typing import Annotated
+
+import msgspec
+
+from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, Settings, TaskSchema
+from replayhub.names import Name, SegmentId
+from replayhub.segment.header import MAX_COLUMN_COUNT
+from replayhub.transport.messages.base import Empty, Reason, Request, SegmentIds
+
+
+class SetSchema(Request[Empty]):
+    """Replaces the schema of a task. Without columns, removes it."""
+
+    task: Name
+    columns: Annotated[dict[str, ColumnSchema], msgspec.Meta(max_length=MAX_COLUMN_COUNT)]
+    reason: Reason = "not given"
+
+
+class SetSchemaPolicy(Request[Empty]):
+    is_required: bool
+    reason: Reason = "not given"
+
+
+class SchemaList(msgspec.Struct):
+    schemas: list[TaskSchema]
+    is_required: bool
+
+    @classmethod
+    def from_settings(cls, settings: Settings) -> "SchemaList":
+        schemas = [schema for _, schema in sorted(settings.get_all(TaskSchema).items()) if schema.columns]
+        return cls(schemas, any(policy.is_required for policy in settings.get_all(SchemaPolicy).values()))
+
+
+class ListSchemas(Request[SchemaList]):
+    """Asks for the schemas that this node enforces."""
+
+
+class QueuedSegment(msgspec.Struct):
+    id: str
+    task: str | None  # None if the file's header is unreadable.
+    size: int
+    agents: list[str]
+    time: float
+    needs_prune: bool  # It may have reached a hub, so discarding it does not recall it.
+    hold_reason: str | None  # Why a schema keeps it from being uploaded.
+
+
+class OutboxPage(msgspec.Struct):
+    segments: list[QueuedSegment]
+    next_page_token: str | None
+
+
+class ListOutbox(Request[OutboxPage]):
+    page_token: SegmentId | None = None
+
+
+class DiscardResult(msgspec.Struct):
+    discarded_ids: list[str]
+    needs_prune_ids: list[str]  # Includes the requested IDs that were no longer queued.
+
+
+class DiscardOutbox(Request[DiscardResult]):
+    ids: SegmentIds
+
+
+class RemoveAgent(Request[Empty]):
+    agent: Name
