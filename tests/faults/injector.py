@@ -215,6 +215,7 @@ class Injector:
         """Add a hub, and drain and remove another over slow links."""
         name = f"hub-{len(self.network.hubs) + 1}"
         address = self.network.allocate_address()
+        self.network.proxy.node_names_by_address[address] = name
         self.network.run_admin_cli("hub", "add", name, "--address", address)
         self.network.register_node(self.network.directory / name / "hub.toml")
         self.workload.start_observers()
