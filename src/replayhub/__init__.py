@@ -21,7 +21,9 @@ from replayhub.errors import (
 
 if TYPE_CHECKING:
     from replayhub.client.agent import Agent
+    from replayhub.client.reader import Reader
     from replayhub.client.receipts import Receipt
+    from replayhub.client.replay_buffer import ReplayBuffer
     from replayhub.client.segments import Segment
 
 __all__ = [
@@ -35,7 +37,9 @@ __all__ = [
     "LimitExceededError",
     "NotFoundError",
     "OutboxFullError",
+    "Reader",
     "Receipt",
+    "ReplayBuffer",
     "ReplayHubError",
     "Segment",
     "SegmentPrunedError",
@@ -44,7 +48,13 @@ __all__ = [
 ]
 
 # Imported on first use, so that nodes and most commands start without NumPy.
-_LAZY_MODULES = {"Agent": "client.agent", "Receipt": "client.receipts", "Segment": "client.segments"}
+_LAZY_MODULES = {
+    "Agent": "client.agent",
+    "Reader": "client.reader",
+    "Receipt": "client.receipts",
+    "ReplayBuffer": "client.replay_buffer",
+    "Segment": "client.segments",
+}
 
 
 def __getattr__(name: str) -> object:

@@ -22,6 +22,8 @@ class Catalog(CatalogView):
         # Listeners maintain derived state in the transaction in which records take effect. They must be idempotent.
         self.add_listeners: list[Callable[[Transaction, list[Add]], None]] = []
         self.prune_listeners: list[Callable[[Transaction, list[str]], None]] = []
+        # Called on commit with the positions in effect that were collected or restored.
+        self.rewrite_listeners: list[Callable[[list[int]], None]] = []
 
     async def append(self, stream: int, records: Sequence[msgspec.Struct]) -> Dot:
         """Store new records of this hub's `stream` as pending, and return the dot of the last one."""
@@ -90,6 +92,7 @@ class Catalog(CatalogView):
                 self._apply(transaction, kind, selected)
             for position in bodies:
                 transaction.on_commit(functools.partial(self.damaged_positions.discard, position))
+            self._announce_rewrite(transaction, list(bodies))
             transaction.on_commit(self.changed.notify)
 
         if bodies:
@@ -153,12 +156,18 @@ class Catalog(CatalogView):
         # the ID is refused without the add, whichever node or backup offers it again (R8).
         collected = [(segment_id, position) for segment_id, adds in known.adds.items() for position in adds]
         rows.delete_index_entries(transaction, collected + known.damaged_adds)
-        rows.write_gaps(transaction, [position for _, position in collected])
+        collected_positions = [position for _, position in collected]
+        rows.write_gaps(transaction, collected_positions)
+        self._announce_rewrite(transaction, collected_positions)
         sizes = {segment_id: 0 for segment_id, _ in known.damaged_adds}  # Unknown, so `live_bytes` stays too high.
         sizes.update((segment_id, add.size) for segment_id, adds in known.adds.items() for add in adds.values())
         self._adjust_totals(transaction, -len(sizes), -sum(sizes.values()))
         for listener in self.prune_listeners:
             listener(transaction, segment_ids)
+
+    def _announce_rewrite(self, transaction: Transaction, positions: list[int]) -> None:
+        for listener in self.rewrite_listeners:
+            transaction.on_commit(functools.partial(listener, positions))
 
     def _adjust_totals(self, transaction: Transaction, count: int, byte_count: int) -> None:
         totals = self.get_totals(transaction)

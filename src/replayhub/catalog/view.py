@@ -155,13 +155,20 @@ class CatalogView:
         positions = list(itertools.islice(self.add_positions.iter_equal_or_larger(start_position), PAGE_POSITION_COUNT))
         if not positions:
             return [], None
+        adds = self.read_listed_adds(positions, matches)
+        return list(adds.values()), positions[-1] + 1 if len(positions) == PAGE_POSITION_COUNT else None
+
+    def read_listed_adds(
+        self, positions: list[int], matches: Callable[[Add], bool] = lambda _add: True
+    ) -> dict[int, Add]:
+        """Like `read_adds` for sorted `positions`, without the further adds of a segment that has several."""
         span = range(positions[0], positions[-1] + 1)
         adds = self.read_adds(span if len(span) == len(positions) else positions)
         adds = {position: add for position, add in adds.items() if matches(add)}
         for position in rows.find_duplicates(self.database, span) & adds.keys():
             if position != self._select_listed_position(adds[position].id, matches):
                 del adds[position]
-        return list(adds.values()), span.stop if len(positions) == PAGE_POSITION_COUNT else None
+        return adds
 
     def _select_listed_position(self, segment_id: str, matches: Callable[[Add], bool]) -> int | None:
         """Choose among the matching adds of a segment: the one not marked as a duplicate, else the lowest."""

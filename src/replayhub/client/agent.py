@@ -13,6 +13,7 @@ import msgspec
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, SiteConnection, validate_timeout
 from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
 from replayhub.client.pull import PullIterator
+from replayhub.client.reader import Reader, normalize_tasks
 from replayhub.client.receipts import Receipt, publish_segment, request_statuses
 from replayhub.client.session import ClientSession
 from replayhub.client.session_channel import SessionChannel
@@ -36,12 +37,6 @@ from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, MAX_TEXT_LENGT
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 
 DEFAULT_PULL_TIMEOUT_SECONDS = 10.0
-
-
-def normalize_tasks(tasks: str | Iterable[str] | None) -> list[str] | None:
-    if tasks is None:
-        return None
-    return sorted({validate_name(task, "task") for task in ([tasks] if isinstance(tasks, str) else tasks)})
 
 
 class Agent:
@@ -68,6 +63,7 @@ class Agent:
         if start not in ("all", "now") and not (type(start) is int and 0 <= start <= MAX_START_COUNT):
             raise InvalidRequestError(f'start must be "all", "now" or a count up to {MAX_START_COUNT}, not {start!r}.')
         self._connection = SiteConnection.from_kit(kit, timeout)
+        self.site = next(iter(self._connection.channel.kit.urls))
         self._session = ClientSession(name, start, secrets.token_hex)
         self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)
         self._unflushed_ids: deque[str] = deque(maxlen=MAX_BATCH_ID_COUNT)
@@ -153,6 +149,10 @@ class Agent:
     def list_available(self, tasks: str | Iterable[str] | None = None) -> Iterator[SegmentEntry]:
         """Iterate over every live segment that the site lists, learned or not."""
         return iterate_segments(self._connection.call, ListSegments(SegmentFilter(tasks=normalize_tasks(tasks))))
+
+    def create_reader(self) -> Reader:
+        """Return a picklable, fork-safe reader that moves no cursor. It stays usable after the agent is closed."""
+        return Reader(self._connection)
 
     def list_pruned(self, since: str | None = None) -> PrunedSegments:
         """Return the segments pruned after `since`, which is the `position` of an earlier result."""

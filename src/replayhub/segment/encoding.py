@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -72,6 +72,18 @@ def flatten_columns(arrays: Mapping[Any, Any], parent_path: tuple[str, ...] = ()
             raise InvalidSegmentError(f"The mapping {name!r:.100} is empty, or nested over {MAX_NESTING_DEPTH} levels.")
 
 
+def nest_columns(columns: Iterable[tuple[str, NDArray[Any]]]) -> dict[str, Any]:
+    """The inverse of `flatten_columns`."""
+    arrays: dict[str, Any] = {}
+    for name, array in columns:
+        *parent_keys, key = name.split(NAME_SEPARATOR)
+        parent = arrays
+        for parent_key in parent_keys:
+            parent = parent.setdefault(parent_key, {})
+        parent[key] = array
+    return arrays
+
+
 def _convert_to_array(name: str, value: object) -> NDArray[Any]:
     if isinstance(value, np.ndarray) and hasattr(value, "mask"):
         raise InvalidSegmentError(f"Column {name!r} is a masked array. Publish its data and its mask as two columns.")
@@ -88,18 +100,15 @@ def _get_type_name(array: NDArray[Any]) -> str:
 def decode_arrays(data: bytes | bytearray | memoryview) -> dict[str, Any]:
     """Return the columns of a verified segment as read-only views of `data`, nested as they were published."""
     view = memoryview(data).toreadonly()
-    arrays: dict[str, Any] = {}
-    for (*parent_keys, key), shape, dtype, offset in _get_layout(bytes(view[: read_header_length(view)])):
-        parent = arrays
-        for parent_key in parent_keys:
-            parent = parent.setdefault(parent_key, {})
-        parent[key] = np.frombuffer(view, dtype, math.prod(shape), offset).reshape(shape)
-    return arrays
+    return nest_columns(
+        (name, np.frombuffer(view, dtype, math.prod(shape), offset).reshape(shape))
+        for name, shape, dtype, offset in _get_layout(bytes(view[: read_header_length(view)]))
+    )
 
 
 @functools.lru_cache(maxsize=256)
-def _get_layout(encoded_header: bytes) -> list[tuple[list[str], tuple[int, ...], np.dtype[Any], int]]:
+def _get_layout(encoded_header: bytes) -> list[tuple[str, tuple[int, ...], np.dtype[Any], int]]:
     return [
-        (column.name.split(NAME_SEPARATOR), column.shape, np.dtype(NUMPY_TYPES[column.dtype]), offset)
+        (column.name, column.shape, np.dtype(NUMPY_TYPES[column.dtype]), offset)
         for column, offset in decode_header(encoded_header).locate_columns()
     ]

@@ -15,9 +15,14 @@ from replayhub.site.prefetch import RETRY_SECONDS, Prefetcher
 from replayhub.site.pull_scan import Candidate, PullScan
 from replayhub.site.recovery import is_registered
 from replayhub.site.sessions import Sessions
+from replayhub.store.cache import SegmentCache
 from replayhub.transport.messages.agent import CountPending, Delivery, Pull, PullBatch
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.transport.service import Principal
+
+
+def create_delivery(cache: SegmentCache, entry: SegmentEntry, *, is_redelivered: bool = False) -> Delivery:
+    return Delivery(entry, is_redelivered, cache.files.volume.get_path(entry.id), cache.get_verified_time(entry.id))
 
 
 class Deliverer:
@@ -92,9 +97,7 @@ class Deliverer:
         return PullBatch(deliveries, is_finished=False, next_batch_number=session.batch_number + 1)
 
     def _create_delivery(self, add: Add, *, is_redelivered: bool) -> Delivery:
-        entry = SegmentEntry.from_add(add)
-        cache = self._node.cache
-        return Delivery(entry, is_redelivered, cache.files.volume.get_path(entry.id), cache.get_verified_time(entry.id))
+        return create_delivery(self._node.cache, SegmentEntry.from_add(add), is_redelivered=is_redelivered)
 
     async def handle_count_pending(self, _principal: Principal, request: CountPending) -> int:
         cursor, _ = self._sessions.get_session(request)

@@ -168,6 +168,11 @@ class Outbox:
         sql = f"SELECT id FROM publications WHERE {_HAS_LISTED_ID} AND agent = ?"
         return {digest.hex() for (digest,) in self._database.query(sql, encode_list(segment_ids), agent_name)}
 
+    def find_first_publication(self, segment_id: str) -> tuple[str, float] | None:
+        """Return the agent that first published a segment at this site, and the time."""
+        sql = "SELECT agent, time FROM publications WHERE id = unhex(?) ORDER BY time LIMIT 1"
+        return next(iter(self._database.query(sql, segment_id)), None)
+
     async def handle_get_receipts(self, _principal: Principal, request: GetReceipts) -> list[PublicationStatus]:
         await self.changed.wait_until(lambda: self.entries.keys().isdisjoint(request.ids), request.wait_seconds)
         lookup = self._node.catalog.look_up(request.ids)

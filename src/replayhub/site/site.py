@@ -19,12 +19,13 @@ from replayhub.site.egress import Egress
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.outbox import Outbox
 from replayhub.site.prune_feed import list_prunes
+from replayhub.site.reader_requests import ReaderRequests
 from replayhub.site.recovery import SiteRecovery, is_registered
 from replayhub.site.sessions import Sessions
 from replayhub.site.uploader import ARRIVAL_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.messages import agent, safety, status
+from replayhub.transport.messages import agent, reader, safety, status
 from replayhub.transport.messages.base import Empty, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
@@ -59,6 +60,7 @@ class Site(Node):
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
         self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, self.outbox)
+        self.reader_requests = ReaderRequests(self, self.outbox)
         self.recovery = SiteRecovery(self, self.cursors, self.mirror)
         self.reporter = reporter.Reporter(self, self.cursors, self.get_status)
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
@@ -83,6 +85,8 @@ class Site(Node):
             safety.ListOutbox: Route(AGENTS, self.egress.handle_list_outbox, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self.egress.handle_discard, needs_readiness=False),
             safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
+            reader.LocateSegment: Route(AGENTS, self.reader_requests.handle_locate),
+            reader.SampleSegments: Route(AGENTS, self.reader_requests.handle_sample),
             status.ListSegments: Route(AGENTS, self._handle_list_segments),
             status.GetStatus: Route(AGENTS, self._handle_get_status, needs_readiness=False),
         }

@@ -1,0 +1,89 @@
+"""`Reader`: random access to segments, for replay."""
+
+import operator
+import secrets
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import SupportsIndex, cast
+
+from replayhub.client.connection import Deadline, SiteConnection
+from replayhub.client.segments import Segment, read_segment
+from replayhub.errors import InvalidRequestError, NotFoundError, SegmentPrunedError, UnavailableError
+from replayhub.names import validate_name, validate_segment_id
+from replayhub.transport.blocking import INACTIVITY_TIMEOUT_SECONDS
+from replayhub.transport.messages.agent import Delivery
+from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, BalanceField, LocateSegment, SampleSegments
+
+DEFAULT_BALANCE = ("task", "site")
+
+
+def normalize_tasks(tasks: str | Iterable[str] | None) -> list[str] | None:
+    if tasks is None:
+        return None
+    return sorted({validate_name(task, "task") for task in ([tasks] if isinstance(tasks, str) else tasks)})
+
+
+def normalize_balance(balance: str | Iterable[str]) -> tuple[BalanceField, ...]:
+    fields = tuple(balance) if isinstance(balance, Iterable) and not isinstance(balance, str) else (balance,)
+    if any(name not in DEFAULT_BALANCE or fields.count(name) > 1 for name in fields):
+        raise InvalidRequestError(f'balance must hold "task", "site", both or neither, not {balance!r}.')
+    return cast("tuple[BalanceField, ...]", fields)
+
+
+def validate_count(value: object, name: str, minimum: int = 0, maximum: int = 2**64 - 1) -> int:
+    if not isinstance(value, SupportsIndex) or not minimum <= operator.index(value) <= maximum:
+        raise InvalidRequestError(f"{name} must be an integer from {minimum} to {maximum}, not {value!r}.")
+    return operator.index(value)
+
+
+@dataclass(frozen=True)
+class Reader:
+    """Reads segments without moving any cursor. It is safe in threads, after a fork, and when pickled.
+
+    A pickled reader contains the token of the agent's kit.
+    """
+
+    _connection: SiteConnection
+
+    def get_segment(self, segment_id: str) -> Segment:
+        """Return a segment that is listed, or queued at this site. Raise SegmentPrunedError or NotFoundError."""
+        request = LocateSegment(validate_segment_id(segment_id))
+        delivery = self._connection.call(request)
+        return self._connection.retry(lambda: self._read_delivery(delivery))
+
+    def sample_segments(
+        self,
+        count: int,
+        balance: str | Iterable[str] = DEFAULT_BALANCE,
+        seed: int | None = None,
+        tasks: str | Iterable[str] | None = None,
+    ) -> list[Segment]:
+        """Return `count` listed segments in random order, or none if none is listed.
+
+        By default, `count` is split evenly among tasks, and within a task among sites. A segment repeats only if its
+        task and site have fewer segments than their share. While the site's catalog is unchanged, a `seed` gives the
+        same result.
+        """
+        request = SampleSegments(
+            count=validate_count(count, "count", maximum=MAX_SAMPLE_COUNT),
+            seed=secrets.randbits(63) if seed is None else validate_count(seed, "seed") % 2**63,
+            balance=list(normalize_balance(balance)),
+            tasks=normalize_tasks(tasks),
+        )
+        deadline = Deadline(self._connection.timeout_seconds)
+        segments: dict[str, Segment] = {}
+
+        def read_sample() -> list[Segment]:
+            deliveries = self._connection.call(request, deadline)
+            try:
+                for delivery in deliveries:
+                    if delivery.segment.id not in segments:
+                        segments[delivery.segment.id] = self._read_delivery(delivery)
+            except (SegmentPrunedError, NotFoundError) as error:
+                raise UnavailableError(f"A sampled segment could not be read. {error}") from error
+            return [segments[delivery.segment.id] for delivery in deliveries]
+
+        return self._connection.retry(read_sample, deadline)
+
+    def _read_delivery(self, delivery: Delivery) -> Segment:
+        return Segment(delivery.segment, read_segment(self._connection.channel, delivery, INACTIVITY_TIMEOUT_SECONDS))

@@ -1,0 +1,40 @@
+"""Answers readers, which move no cursor."""
+
+from replayhub.errors import NotFoundError
+from replayhub.node.base import Node
+from replayhub.segment.header import MAX_HEADER_BYTES, decode_header, read_header_length
+from replayhub.site.delivery import create_delivery
+from replayhub.site.outbox import Outbox
+from replayhub.site.sampling import SegmentSampler
+from replayhub.transport.messages.agent import Delivery
+from replayhub.transport.messages.reader import LocateSegment, SampleSegments
+from replayhub.transport.messages.status import SegmentEntry
+from replayhub.transport.service import Principal
+
+
+class ReaderRequests:
+    def __init__(self, node: Node, outbox: Outbox) -> None:
+        self._node = node
+        self._outbox = outbox
+        self._sampler = SegmentSampler(node.catalog)
+
+    async def handle_sample(self, _principal: Principal, request: SampleSegments) -> list[Delivery]:
+        adds = await self._sampler.sample_adds(request)
+        return [create_delivery(self._node.cache, SegmentEntry.from_add(add)) for add in adds]
+
+    async def handle_locate(self, _principal: Principal, request: LocateSegment) -> Delivery:
+        add = self._node.catalog.get_add(request.id)
+        entry = SegmentEntry.from_add(add) if add else await self._describe_unlisted(request.id)
+        return create_delivery(self._node.cache, entry)
+
+    async def _describe_unlisted(self, segment_id: str) -> SegmentEntry:
+        """Describe a segment of this site whose add has not arrived yet."""
+        publication = self._outbox.find_first_publication(segment_id)
+        if publication is None:
+            raise NotFoundError(f"{self._node.name} does not list segment {segment_id}.")
+        async with self._node.open_segment_file(segment_id, may_fetch=False) as source:
+            chunks = source.read_chunks(0, min(source.size, 2 * MAX_HEADER_BYTES))
+            prefix = b"".join([chunk async for chunk in chunks])
+        self._node.catalog.check_not_pruned(segment_id)
+        header = decode_header(prefix[: read_header_length(prefix)])
+        return SegmentEntry(segment_id, header.task, header.size, header.row_count, self._node.name, *publication)

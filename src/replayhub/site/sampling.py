@@ -1,0 +1,95 @@
+"""Draws live segments evenly by task and site, from an index that is built on first use."""
+
+import asyncio
+import bisect
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from random import Random
+from typing import NamedTuple
+
+from pyroaring import BitMap64
+
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.records import Add
+from replayhub.concurrency import get_time
+from replayhub.errors import UnavailableError
+from replayhub.transport.messages.reader import BalanceField, SampleSegments
+
+PAGE_POSITION_COUNT = 1024
+MAX_INDEXING_SECONDS = 5.0  # For one request. Its retry continues the work.
+
+
+class Group(NamedTuple):
+    task: str
+    site: str
+
+
+def draw_evenly(population_count: int, count: int, random: Random) -> list[int]:
+    """Return `count` indices below `population_count`, whose frequencies differ by at most one."""
+    repeat_count, remainder = divmod(count, population_count)
+    indices = range(population_count)
+    return [index for _ in range(repeat_count) for index in indices] + random.sample(indices, remainder)
+
+
+class SegmentSampler:
+    """Keeps one compressed bitmap of catalog positions for each task and site: about two bytes for each segment."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._positions: dict[Group, BitMap64] = defaultdict(BitMap64)
+        self._indexed = BitMap64()
+        self._stale = BitMap64()  # Indexed positions that were collected or restored afterwards.
+        catalog.rewrite_listeners.append(self._mark_stale)
+
+    async def sample_adds(self, request: SampleSegments) -> list[Add]:
+        deadline = get_time() + MAX_INDEXING_SECONDS
+        while self._index_next_page():
+            if get_time() >= deadline:
+                raise UnavailableError("The site is still indexing its catalog for sampling. Retry.")
+            await asyncio.sleep(0)
+        # P5: no await follows the last update, so the index holds exactly the segments that are live now.
+        groups = sorted(group for group in self._positions if request.tasks is None or group.task in request.tasks)
+        random = Random(request.seed)
+        positions = self._draw_positions(groups, request.balance, request.count, random) if groups else []
+        random.shuffle(positions)
+        adds = self._catalog.read_adds(set(positions))
+        return [adds[position] for position in positions]
+
+    def _mark_stale(self, positions: list[int]) -> None:
+        self._stale |= self._indexed & BitMap64(positions)
+
+    def _index_next_page(self) -> bool:
+        """Update the index with a bounded number of rows, and return whether more remain."""
+        if self._stale:
+            for group in list(self._positions):
+                self._positions[group] -= self._stale
+                if not self._positions[group]:
+                    del self._positions[group]
+            self._indexed -= self._stale
+            self._stale.clear()
+        unindexed = self._catalog.add_positions - self._indexed
+        if page := list(itertools.islice(unindexed, PAGE_POSITION_COUNT)):
+            for position, add in self._catalog.read_listed_adds(page).items():
+                self._positions[Group(add.task, add.site)].add(position)
+            self._indexed.update(page)
+            self._indexed.run_optimize()
+        return len(unindexed) > len(page)
+
+    def _draw_positions(
+        self, groups: list[Group], balance: Sequence[BalanceField], count: int, random: Random
+    ) -> list[int]:
+        if not balance:
+            bitmaps = [self._positions[group] for group in groups]
+            offsets = list(itertools.accumulate(map(len, bitmaps), initial=0))
+            ranks = ((bisect.bisect(offsets, rank) - 1, rank) for rank in draw_evenly(offsets[-1], count, random))
+            return [bitmaps[index][rank - offsets[index]] for index, rank in ranks]
+        groups_by_value = defaultdict(list)
+        for group in groups:
+            groups_by_value[getattr(group, balance[0])].append(group)
+        strata = list(groups_by_value.values())
+        return [
+            position
+            for index, share in Counter(draw_evenly(len(strata), count, random)).items()
+            for position in self._draw_positions(strata[index], balance[1:], share, random)
+        ]

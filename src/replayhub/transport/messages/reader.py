@@ -1,0 +1,30 @@
+"""Readers' requests to their site node. They need no session, and change no state."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from replayhub.names import SegmentId
+from replayhub.transport.messages.agent import Delivery
+from replayhub.transport.messages.base import Count, Names, Request
+
+MAX_SAMPLE_COUNT = 4096
+
+BalanceField = Literal["task", "site"]
+
+
+class LocateSegment(Request[Delivery]):
+    """Describes a segment that is listed, or that was published at this site."""
+
+    id: SegmentId
+
+
+class SampleSegments(Request[list[Delivery]]):
+    """Draws `count` live segments, split evenly by each field of `balance` in turn, or none if none is listed."""
+
+    count: Annotated[int, msgspec.Meta(ge=0, le=MAX_SAMPLE_COUNT)]
+    seed: Count
+    balance: Annotated[list[BalanceField], msgspec.Meta(max_length=2)] = msgspec.field(
+        default_factory=lambda: ["task", "site"]
+    )
+    tasks: Names | None = None
