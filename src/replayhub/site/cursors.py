@@ -1,7 +1,7 @@
 """The durable cursor of each agent (R14, R15)."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
