@@ -57,5 +57,13 @@ def format_duration(seconds: float) -> str:
     return _format_quantity(seconds, _SHORT_DURATIONS)
 
 
+def format_age(timestamp: float | None, now: float) -> str:
+    return "never" if timestamp is None else f"{format_duration(max(0, round(now - timestamp)))} ago"
+
+
+def format_rate(bytes_per_second: float) -> str:
+    return _format_quantity(8 * bytes_per_second, {f"{key}bit/s": factor for key, factor in _DECIMAL_PREFIXES.items()})
+
+
 def format_count(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"

@@ -9,13 +9,16 @@ from replayhub.cli.output import escape_text
 from replayhub.errors import ReplayHubError
 
 _COMMAND_MODULES = {
+    "agent": "agent",
     "demo": "demo",
     "hub": "hub",
     "init": "init",
     "list": "listing",
+    "outbox": "outbox",
     "prune": "prune",
     "publish": "publish",
     "pull": "pull",
+    "schema": "schema",
     "site": "site",
     "status": "status",
     "up": "up",

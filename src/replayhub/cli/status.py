@@ -14,9 +14,11 @@ from replayhub.client.health import NetworkStatus, collect_status
 from replayhub.client.network import NetworkClient
 from replayhub.errors import UnavailableError
 from replayhub.transport.kit import load_kit
-from replayhub.units import format_duration, format_size
+from replayhub.units import format_age, format_size
 
 Row = tuple[object, ...]
+
+AGENT_HEADER = "AGENT,LAST PULL,BACKLOG,UNCOMMITTED,REJECTED"
 
 
 @click.command("status")
@@ -63,15 +65,11 @@ def format_status(status: NetworkStatus) -> str:
     tables = {
         "HUB,STATE,SEGMENTS,SYNC LAG,REPLICAS,STORED,CAP,FREE,UNDER-REPLICATED": _generate_hub_rows(status),
         "SITE,STATE,REPORTED,SEGMENTS,OUTBOX,PREFETCH BACKLOG,CACHE,FREE": _generate_site_rows(status),
-        "AGENT,LAST PULL,BACKLOG,UNCOMMITTED,REJECTED": _generate_agent_rows(status),
+        AGENT_HEADER: generate_agent_rows(status),
         "REJECTED BY,SEGMENT,REASON": _generate_rejection_rows(status),
     }
     sections = [format_table(header.split(","), rows) for header, source in tables.items() if (rows := list(source))]
     return "\n\n".join([*sections, format_problems(status.problems)])
-
-
-def _format_age(timestamp: float | None, now: float) -> str:
-    return "never" if timestamp is None else f"{format_duration(max(0, round(now - timestamp)))} ago"
 
 
 def _generate_hub_rows(status: NetworkStatus) -> Iterator[Row]:
@@ -95,7 +93,7 @@ def _generate_site_rows(status: NetworkStatus) -> Iterator[Row]:
         yield (
             site.name,
             site.state,
-            _format_age(status.site_report_times[site.name], status.time),
+            format_age(status.site_report_times[site.name], status.time),
             site.segment_count,
             f"{site.outbox_count:,} ({format_size(site.outbox_bytes)})",
             site.prefetch_backlog_count,
@@ -105,10 +103,10 @@ def _generate_site_rows(status: NetworkStatus) -> Iterator[Row]:
     yield from ((name, "unknown") for name, timestamp in status.site_report_times.items() if timestamp is None)
 
 
-def _generate_agent_rows(status: NetworkStatus) -> Iterator[Row]:
+def generate_agent_rows(status: NetworkStatus) -> Iterator[Row]:
     for site in status.sites:
         for agent in site.agents:
-            age = _format_age(agent.last_pull_time, status.time)
+            age = format_age(agent.last_pull_time, status.time)
             yield f"{site.name}/{agent.name}", age, agent.backlog_count, agent.uncommitted_count, len(agent.rejections)
 
 

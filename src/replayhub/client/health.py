@@ -6,11 +6,11 @@ from collections.abc import Iterator
 import msgspec
 
 from replayhub.client.network import NetworkClient, describe_state
-from replayhub.transport.messages.status import HubStatus, ReportedSite, SiteStatus
-from replayhub.units import format_duration
+from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, ReportedSite, SiteStatus
+from replayhub.units import format_duration, format_rate
 
-MAX_REPORT_AGE_SECONDS = 300.0
 MAX_QUEUED_SECONDS = 300.0
+SLOW_LINK_REMEDY = "Raise its bandwidth or download_rate_limit, or narrow prefetch_tasks in site.toml."
 
 
 class NetworkStatus(msgspec.Struct):
@@ -42,6 +42,12 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     )
 
 
+def describe_link(site: SiteStatus) -> str:
+    rate = site.download_bytes_per_second
+    measured = "has downloaded too little to measure its rate" if rate is None else f"downloads at {format_rate(rate)}"
+    return f"It needs {format_rate(site.output_bytes_per_second)} for the network's output, and {measured}."
+
+
 def _find_node_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
     if node.state in {"starting", "recovering"}:
         yield describe_state(node)
@@ -63,5 +69,9 @@ def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
         yield f"{site.name} last reported {format_duration(now - report.time)} ago."
         return
     yield from _find_node_problems(site)
+    if site.held_count:
+        yield f"{site.name} holds segments that match no schema: {site.held_count:,}. See 'replayhub outbox list'."
+    if site.is_link_too_slow and site.prefetch_backlog_count:
+        yield f"{site.name} cannot keep up. {describe_link(site)} {SLOW_LINK_REMEDY}"
     if site.oldest_queued_time and now - site.oldest_queued_time > MAX_QUEUED_SECONDS:
         yield f"{site.name} has a segment that is unsaved after {format_duration(now - site.oldest_queued_time)}."

@@ -32,6 +32,7 @@ from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.schemas import enforce_schema
+from replayhub.node.throughput import OutputMeter
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import admin, replication, safety, status, sync
@@ -71,6 +72,7 @@ class Hub(Node):
             environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
         )
         self.readiness = Readiness(self, self.scrubber.adopt_all_files)
+        self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.reports = SiteReports(self, self.author)
         self.retention = retention.Retention(
             self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
@@ -195,6 +197,7 @@ class Hub(Node):
             replica_count=sum(group.replica_count for group in held),
             replica_bytes=self.replicas.index.get_stored_bytes(),
             storage_cap=self.options.storage_cap,
+            output_bytes_per_second=self.output_meter.get_bytes_per_second(),
             under_replicated_count=sum(
                 group.replica_count
                 for group in held

@@ -12,6 +12,7 @@ from replayhub.concurrency import RateLimiter
 from replayhub.errors import InvalidRequestError, NotFoundError, ReplayHubError, UnavailableError, UnreachableError
 from replayhub.node.hedging import TransferHedger
 from replayhub.node.links import HubLink, call_each
+from replayhub.node.throughput import DownloadMeter
 from replayhub.store.cache import SegmentCache
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.replication import ReportCorruption
@@ -32,6 +33,7 @@ class SegmentFetcher:
     ) -> None:
         self.rate_limiter: RateLimiter | None = None
         self.downloaded_bytes = 0
+        self.meter = DownloadMeter()
         self._catalog = catalog
         self._cache = cache
         self._list_sources = list_sources
@@ -85,13 +87,14 @@ class SegmentFetcher:
     async def _read_resumably(self, segment_id: str, link: HubLink, download: Download) -> AsyncGenerator[Chunk, None]:
         """Yield the segment's bytes. After an interruption that followed some progress, request the remainder."""
         size, offset = download.size, 0
-        async with contextlib.AsyncExitStack() as resumed:
+        async with contextlib.AsyncExitStack() as resumed, self.meter.measure_transfer():
             while offset < size:
                 start_offset = offset
                 with contextlib.suppress(UnreachableError):
                     async for chunk in download.chunks:
                         offset += len(chunk)
                         self.downloaded_bytes += len(chunk)
+                        self.meter.record_bytes(len(chunk))
                         yield chunk
                         if self.rate_limiter:
                             await self.rate_limiter.consume(len(chunk))

@@ -6,12 +6,14 @@ from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from replayhub.catalog.records import Add
 from replayhub.catalog.settings import HubMember, Role
 from replayhub.concurrency import RateLimiter, repeat_forever
 from replayhub.errors import AuthenticationError
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
+from replayhub.node.throughput import OutputMeter
 from replayhub.site import prefetch, reporter
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
@@ -61,6 +63,7 @@ class Site(Node):
         self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, self.outbox)
         self.reader_requests = ReaderRequests(self, self.outbox)
+        self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.recovery = SiteRecovery(self, self.cursors, self.mirror)
         self.reporter = reporter.Reporter(self, self.cursors, self.get_status)
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
@@ -154,7 +157,12 @@ class Site(Node):
     ) -> status.HubStatus | status.SiteStatus:
         return await self.links.get_link(request.hub).channel.call(request) if request.hub else self.get_status()
 
+    def _needs_download(self, add: Add) -> bool:
+        tasks = self.options.prefetch_tasks
+        return add.site != self.name and (tasks is None or add.task in tasks)
+
     def get_status(self) -> status.SiteStatus:
+        rates = self.fetcher.meter.get_bytes_per_second(), self.options.download_bytes_per_second
         has_started = self.mirror.has_caught_up and is_registered(self)
         return status.SiteStatus(
             **self.get_common_status(),
@@ -162,6 +170,10 @@ class Site(Node):
             waiting_for=self.recovery.list_awaited_hubs() if self.disk.is_recovering else [],
             outbox_count=len(self.outbox.entries),
             outbox_bytes=self.outbox.used_bytes,
+            outbox_capacity_bytes=self.options.outbox_bytes,
+            held_count=len(self.outbox.entries.keys() & self.egress.held_ids),
+            output_bytes_per_second=self.output_meter.get_bytes_per_second(),
+            download_bytes_per_second=min(filter(None, rates), default=None),
             oldest_queued_time=min((entry.time for entry in self.outbox.entries.values()), default=None),
             prefetch_backlog_count=len(self.prefetcher.queue),
             downloaded_bytes=self.fetcher.downloaded_bytes,

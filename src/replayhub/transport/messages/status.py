@@ -8,6 +8,8 @@ from replayhub.catalog.records import Add
 from replayhub.names import Name
 from replayhub.transport.messages.base import Names, Request
 
+MAX_REPORT_AGE_SECONDS = 300.0
+
 NodeState = Literal["starting", "recovering", "ready", "leaving", "drained"]
 
 
@@ -38,6 +40,8 @@ class NodeStatus(msgspec.Struct, kw_only=True, tag_field="role"):
     cache_bytes: int
     free_bytes: int
     links: list[LinkStatus]
+    output_bytes_per_second: float = 0.0  # Of the network. A site counts only what it prefetches.
+    credential_expiry_time: float | None = None
 
 
 class SiteStatus(NodeStatus, kw_only=True, tag="site"):
@@ -47,6 +51,14 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     prefetch_backlog_count: int
     downloaded_bytes: int  # Received from hubs by this process, abandoned transfers included.
     agents: list[AgentStatus]
+    held_count: int = 0  # Outbox entries that a schema keeps from being uploaded.
+    outbox_capacity_bytes: int | None = None
+    download_bytes_per_second: float | None = None  # While downloading. None until that has been measured.
+
+    @property
+    def is_link_too_slow(self) -> bool:
+        rate = self.download_bytes_per_second
+        return rate is not None and rate < self.output_bytes_per_second
 
 
 class ReportedSite(msgspec.Struct):
@@ -63,6 +75,12 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     pending_record_count: int
     sync_lag: dict[str, int]  # For each peer, the records that it was last seen to lack.
     sites: list[ReportedSite]  # For operators only.
+
+    def estimate_seconds_until_full(self) -> float | None:
+        """Assume that the hub keeps its share of the output. Return None if its disk will not fill."""
+        growth = self.output_bytes_per_second * min(1.0, self.replica_bytes / max(1, self.segment_bytes))
+        is_capped = self.storage_cap is not None and self.storage_cap - self.replica_bytes < self.free_bytes
+        return self.free_bytes / growth if growth and not is_capped else None
 
 
 class GetStatus(Request[HubStatus | SiteStatus]):

@@ -1,0 +1,51 @@
+"""`replayhub agent`."""
+
+from pathlib import Path
+
+import click
+import msgspec
+
+from replayhub.cli import options
+from replayhub.cli.output import format_json, format_table, print_result, require_confirmation
+from replayhub.cli.status import AGENT_HEADER, generate_agent_rows
+from replayhub.client.connection import SiteConnection
+from replayhub.client.health import collect_status
+from replayhub.client.network import NetworkClient
+from replayhub.transport.kit import load_kit
+from replayhub.transport.messages.safety import RemoveAgent
+
+
+@click.group(name="agent")
+def command() -> None:
+    """List and retire agents."""
+
+
+@command.command("list")
+@options.kit_option
+@options.create_timeout_option("3s", "each node")
+@options.json_option
+def list_agents(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
+    """List the agents of the kit's site or, with the admin kit, of every site as of its last report."""
+    status = collect_status(NetworkClient(load_kit(kit_path), timeout_seconds))
+    if as_json:
+        for site in status.sites:
+            for agent in site.agents:
+                click.echo(format_json({"site": site.name, **msgspec.structs.asdict(agent)}))
+    else:
+        rows = list(generate_agent_rows(status))
+        click.echo(format_table(AGENT_HEADER.split(","), rows) if rows else "There are no agents.")
+
+
+@command.command("remove")
+@click.argument("name", type=options.create_name_type("agent"))
+@options.kit_option
+@options.yes_option
+@options.create_timeout_option("15s", "the site node")
+@options.json_option
+def remove_agent(name: str, kit_path: Path, is_confirmed: bool, timeout_seconds: float, as_json: bool) -> None:
+    """Forget the agent's commits and rejections, and fence its process. What it published stays."""
+    connection = SiteConnection.from_kit(kit_path, timeout_seconds)
+    if not is_confirmed:
+        require_confirmation(f"Remove agent {name} and its committed cursor? This cannot be undone.")
+    connection.call(RemoveAgent(name))
+    print_result({"name": name, "state": "removed"}, f"Removed agent {name}.", as_json=as_json)

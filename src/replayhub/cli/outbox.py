@@ -1,0 +1,117 @@
+"""`replayhub outbox`."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import click
+
+from replayhub.cli import options
+from replayhub.cli.output import Progress, format_json, format_table, print_result, require_confirmation
+from replayhub.client.connection import SiteConnection
+from replayhub.names import validate_segment_id
+from replayhub.transport.messages.safety import DiscardOutbox, DiscardResult, ListOutbox, QueuedSegment
+from replayhub.units import format_age, format_count, format_size
+
+DISCARD_BATCH_SIZE = 64
+
+_timeout_option = options.create_timeout_option("15s", "the site node")
+
+
+def _iterate_outbox(connection: SiteConnection) -> Iterator[QueuedSegment]:
+    page = connection.call(ListOutbox())
+    yield from page.segments
+    while page.next_page_token:
+        page = connection.call(ListOutbox(page.next_page_token))
+        yield from page.segments
+
+
+def _format_entries(entries: list[QueuedSegment]) -> str:
+    rows = [
+        (
+            entry.id,
+            entry.task or "unreadable",
+            ",".join(entry.agents),
+            format_size(entry.size),
+            format_age(entry.time, time.time()),
+            "possibly" if entry.needs_prune else "no",
+            entry.hold_reason or "no",
+        )
+        for entry in sorted(entries, key=lambda entry: entry.time)
+    ]
+    return format_table(["ID", "TASK", "AGENT", "SIZE", "QUEUED", "SENT", "HELD"], rows)
+
+
+@click.group(name="outbox")
+def command() -> None:
+    """Inspect and recall a site's unsaved segments."""
+
+
+@command.command("list")
+@options.kit_option
+@_timeout_option
+@options.json_option
+def list_entries(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
+    """List the segments that are not saved yet."""
+    entries = _iterate_outbox(SiteConnection.from_kit(kit_path, timeout_seconds))
+    if as_json:
+        for entry in entries:
+            click.echo(format_json(entry))
+    else:
+        click.echo(_format_entries(queued) if (queued := list(entries)) else "The outbox is empty.")
+
+
+@command.command("discard")
+@click.argument("segment_ids", metavar="[ID]...", nargs=-1, type=options.ParsedType("id", validate_segment_id))
+@options.kit_option
+@options.tasks_option
+@click.option("--agent", "agent_name", type=options.create_name_type("agent"), help="Select only this agent's.")
+@click.option("--held", "only_held", is_flag=True, help="Select only what a schema holds back.")
+@click.option("--all", "selects_all", is_flag=True, help="Select the whole outbox.")
+@options.yes_option
+@_timeout_option
+@options.json_option
+def discard_entries(
+    *,
+    segment_ids: tuple[str, ...],
+    kit_path: Path,
+    tasks: tuple[str, ...],
+    agent_name: str | None,
+    only_held: bool,
+    selects_all: bool,
+    is_confirmed: bool,
+    timeout_seconds: float,
+    as_json: bool,
+) -> None:
+    """Delete unsaved segments. Exits with 1 if one may have reached a hub, and so needs a prune."""
+    if bool(segment_ids) == bool(tasks or agent_name or only_held or selects_all):
+        raise click.UsageError("Give either IDs, or at least one of --task, --agent, --held and --all.")
+    connection = SiteConnection.from_kit(kit_path, timeout_seconds)
+    selected_ids = sorted(set(segment_ids)) or [
+        entry.id
+        for entry in _iterate_outbox(connection)
+        if (not tasks or entry.task in tasks)
+        and (not agent_name or agent_name in entry.agents)
+        and (not only_held or entry.hold_reason)
+    ]
+    if selected_ids and not is_confirmed:
+        require_confirmation(f"Discard {format_count(len(selected_ids), 'segment')}? This cannot be undone.")
+    result = DiscardResult([], [])
+    try:
+        with Progress() as progress:
+            for start in range(0, len(selected_ids), DISCARD_BATCH_SIZE):
+                batch = connection.call(DiscardOutbox(selected_ids[start : start + DISCARD_BATCH_SIZE]))
+                result.discarded_ids += batch.discarded_ids
+                result.needs_prune_ids += batch.needs_prune_ids
+                progress.show_message(f"Discarded {len(result.discarded_ids):,} of {len(selected_ids):,}")
+    finally:  # The IDs that need a prune are no longer listed, so a later failure must not hide them.
+        print_result(result, _describe_result(result), as_json=as_json)
+    if result.needs_prune_ids:
+        raise SystemExit(1)
+
+
+def _describe_result(result: DiscardResult) -> str:
+    lines = [f"Discarded {format_count(len(result.discarded_ids), 'segment')}."]
+    if result.needs_prune_ids:
+        lines += ["These may have reached a hub. To recall them, an operator must run 'replayhub prune ID...':"]
+    return "\n".join(lines + result.needs_prune_ids)

@@ -1,0 +1,128 @@
+"""`replayhub schema`."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import click
+import msgspec
+import numpy as np
+
+from replayhub.catalog.settings import ColumnSchema
+from replayhub.cli import options
+from replayhub.cli.output import format_table, print_result
+from replayhub.client.connection import SiteConnection
+from replayhub.client.network import NetworkClient
+from replayhub.config_files import load_toml
+from replayhub.errors import ConfigurationError, NotFoundError
+from replayhub.segment.encoding import encode_segment
+from replayhub.segment.files import load_arrays
+from replayhub.segment.header import MAX_SEGMENT_BYTES, NUMPY_TYPES
+from replayhub.transport.kit import load_kit
+from replayhub.transport.messages.safety import ListSchemas, SchemaList, SetSchema, SetSchemaPolicy
+from replayhub.units import format_count
+
+TIMEOUT_SECONDS = 15.0
+
+_DTYPES = {name: code for code, numpy_type in NUMPY_TYPES.items() for name in (np.dtype(numpy_type).name, code)}
+_task_argument = click.argument("task", type=options.create_name_type("task"))
+_reason_option = click.option("--reason", type=options.REASON, default="not given", help="Recorded with the change.")
+
+
+class _ColumnEntry(msgspec.Struct, forbid_unknown_fields=True):
+    dtype: str
+    shape: list[Annotated[int, msgspec.Meta(ge=0, le=MAX_SEGMENT_BYTES)] | Literal["any"]] = []
+
+
+class _SchemaFile(msgspec.Struct):
+    columns: Annotated[dict[str, _ColumnEntry], msgspec.Meta(min_length=1)]
+
+
+def _load_columns(path: Path, task: str) -> dict[str, ColumnSchema]:
+    if path.suffix.lower() != ".toml":
+        header = encode_segment(load_arrays(path), task).header
+        return {column.name: ColumnSchema.from_column(column) for column in header.columns}
+    columns = {}
+    for name, entry in load_toml(path, _SchemaFile).columns.items():
+        if entry.dtype not in _DTYPES:
+            raise ConfigurationError(
+                f"{path}: column {name!r} has the dtype {entry.dtype!r}. Use one of {', '.join(_DTYPES)}."
+            )
+        shape = tuple(None if length == "any" else length for length in entry.shape)
+        columns[name] = ColumnSchema(_DTYPES[entry.dtype], shape)
+    return columns
+
+
+def _send_change(kit_path: Path, request: SetSchema | SetSchemaPolicy, text: str, *, as_json: bool) -> None:
+    NetworkClient.from_admin_kit(kit_path, TIMEOUT_SECONDS).select_ready_hub().send_change(request)
+    print_result(request, f"{text} Each site applies this when it next syncs.", as_json=as_json)
+
+
+def _fetch_schemas(kit_path: Path) -> SchemaList:
+    kit = load_kit(kit_path)
+    if kit.role == "agent":
+        return SiteConnection.from_kit(kit_path, TIMEOUT_SECONDS).call(ListSchemas())
+    return SchemaList.from_settings(NetworkClient(kit, TIMEOUT_SECONDS).settings)
+
+
+def _describe_policy(*, is_required: bool) -> str:
+    return f"Tasks without a schema are {'refused' if is_required else 'allowed'}."
+
+
+@click.group(name="schema")
+def command() -> None:
+    """Restrict the columns that may leave a site."""
+
+
+@command.command("set")
+@_task_argument
+@click.argument("file", type=options.FILE)
+@options.kit_option
+@_reason_option
+@options.json_option
+def set_schema(task: str, file: Path, kit_path: Path, reason: str, as_json: bool) -> None:
+    """Set the columns, dtypes and row shapes of TASK.
+
+    FILE is an example npz or safetensors file, or a TOML file such as:
+
+    \b
+      [columns]
+      observation = { dtype = "uint8", shape = [45, 45, "any"] }
+      reward = { dtype = "float32" }
+    """
+    columns = _load_columns(file, task)
+    text = f"Task {task} now has a schema with {format_count(len(columns), 'column')}."
+    _send_change(kit_path, SetSchema(task, columns, reason), text, as_json=as_json)
+
+
+@command.command("remove")
+@_task_argument
+@options.kit_option
+@_reason_option
+@options.json_option
+def remove_schema(task: str, kit_path: Path, reason: str, as_json: bool) -> None:
+    """Remove the schema of TASK. Unless schemas are required, sites then upload what it held back."""
+    if task not in {schema.name for schema in _fetch_schemas(kit_path).schemas}:
+        raise NotFoundError(f"Task {task} has no schema. See 'replayhub schema list'.")
+    _send_change(kit_path, SetSchema(task, {}, reason), f"Removed the schema of task {task}.", as_json=as_json)
+
+
+@command.command("policy")
+@click.argument("policy", type=click.Choice(["required", "optional"]))
+@options.kit_option
+@_reason_option
+@options.json_option
+def set_policy(policy: str, kit_path: Path, reason: str, as_json: bool) -> None:
+    """State whether every task needs a schema, so that a misspelled task cannot bypass one."""
+    request = SetSchemaPolicy(policy == "required", reason)
+    _send_change(kit_path, request, _describe_policy(is_required=request.is_required), as_json=as_json)
+
+
+@command.command("list")
+@options.kit_option
+@options.json_option
+def list_schemas(kit_path: Path, as_json: bool) -> None:
+    """List the schemas. An agent's kit shows those that its site enforces."""
+    result = _fetch_schemas(kit_path)
+    rows = [(schema.name, *column, schema.actor) for schema in result.schemas for column in schema.columns.items()]
+    table = format_table(["TASK", "COLUMN", "DTYPE[ROW SHAPE]", "SET BY"], rows) if rows else "No task has a schema."
+    print_result(result, f"{table}\n{_describe_policy(is_required=result.is_required)}", as_json=as_json)
