@@ -1,6 +1,5 @@
 """`replayhub hub serve` and `replayhub site serve`."""
 
-import logging
 from pathlib import Path
 from typing import Any, Literal
 
@@ -16,8 +15,9 @@ def create_serve_command(role: Literal["hub", "site"]) -> click.Command:
     @click.option("--rebuild", is_flag=True, help="Accept a missing or empty data directory, and recover from hubs.")
     def serve_node(config: Path, **options: Any) -> None:
         from replayhub.deployment.serve import serve_hub, serve_site
+        from replayhub.monitoring.logs import configure_logging
 
-        logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+        configure_logging()
         (serve_hub if role == "hub" else serve_site)(config, **options)
 
     return allow_shrink_option(serve_node) if role == "hub" else serve_node

@@ -63,6 +63,10 @@ class NodeDirectory:
         return self.path / "token"
 
     @property
+    def metrics_token_path(self) -> Path:
+        return self.path / "metrics.token"
+
+    @property
     def ca_path(self) -> Path:
         return self.path / "ca.pem"
 

@@ -1,6 +1,7 @@
 """Runs the nodes of a provisioned directory as child processes of this one."""
 
 import contextlib
+import json
 import os
 import random
 import socket
@@ -88,8 +89,10 @@ class LocalNode:
 
     def check_running(self) -> None:
         if not self.is_running:
-            last_lines = self.log_path.read_text(errors="replace").splitlines()[-1:]
-            raise ReplayHubError(f"{self.name} has stopped. The end of {self.log_path}: {''.join(last_lines)}")
+            last_line = "".join(self.log_path.read_text(errors="replace").splitlines()[-1:])
+            with contextlib.suppress(ValueError):  # An error that prevents the start is plain text.
+                last_line = json.loads(last_line)["message"]
+            raise ReplayHubError(f"{self.name} has stopped. The end of {self.log_path}: {last_line}")
 
     def wait_until_ready(self, timeout_seconds: float = READY_TIMEOUT_SECONDS) -> None:
         channel, end_time, state = self.create_channel(), time.monotonic() + timeout_seconds, "unreachable"

@@ -27,6 +27,7 @@ from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDir
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.errors import ConfigurationError
 from replayhub.hub.hub import Hub, HubOptions
+from replayhub.monitoring.metrics import NodeMetrics
 from replayhub.node.environment import Environment
 from replayhub.site.site import Site, SiteOptions
 from replayhub.store.data_directory import DataDirectory
@@ -128,7 +129,8 @@ class _NodeProcess:
             try:
                 with self._open_environment() as environment:
                     node = await create_node(environment)
-                    async with node.run(), endpoint.serve(Application(node), thread_count):
+                    application = Application(node, NodeMetrics(node, self._directory.metrics_token_path))
+                    async with node.run(), endpoint.serve(application, thread_count):
                         logger.info("%s is listening on %s.", node.name, listen)
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.

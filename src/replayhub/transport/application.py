@@ -5,9 +5,10 @@ import contextlib
 import logging
 import math
 import re
+import time
 import urllib.parse
 from collections.abc import AsyncIterator
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
 from granian.rsgi import RSGIProtocolClosed, RSGIReadError, Scope
@@ -16,7 +17,6 @@ from replayhub.concurrency import cancel_tasks
 from replayhub.errors import (
     AuthenticationError,
     InvalidRequestError,
-    LimitExceededError,
     NotFoundError,
     RangeNotSatisfiableError,
     ReplayHubError,
@@ -34,11 +34,12 @@ from replayhub.transport.messages.base import (
     Upload,
     get_request_path,
 )
+from replayhub.transport.request_limits import MAX_MESSAGE_BYTES, RequestLimiter, check_message_size
 from replayhub.transport.service import Service
 
 logger = logging.getLogger(__name__)
 
-MAX_MESSAGE_BYTES = 16 * 1024 * 1024
+METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 INACTIVITY_TIMEOUT_SECONDS = 30.0
 LINGER_SECONDS = 2.0
 
@@ -63,6 +64,10 @@ class Exchange:
 
     def __init__(self, scope: Scope, protocol: Any) -> None:
         self.scope = scope
+        self.route = "other"  # Never the client's own text, because each value is a time series.
+        self.status = 200
+        self.streamed_bytes = 0
+        self.start_time = time.monotonic()
         self._protocol = protocol
         self._reader = protocol.reader()
         self._writer: Any = None
@@ -86,14 +91,17 @@ class Exchange:
                 self._unread_bytes = 0
                 raise UnreachableError("The request body stopped before its end.") from error
             self._unread_bytes = 0 if is_last else self._unread_bytes - len(chunk)
+            self.streamed_bytes += len(chunk)
             yield chunk
+
+    def get_max_message_size(self) -> int:
+        return MAX_MESSAGE_BYTES if math.isinf(self._unread_bytes) else int(self._unread_bytes)
 
     async def read_message(self, message_type: type[Any]) -> Any:
         body = bytearray()
         async for chunk in self.read_chunks():
             body += chunk
-            if max(len(body), self.content_length or 0) > MAX_MESSAGE_BYTES:
-                raise LimitExceededError(f"The request body exceeds the limit of {MAX_MESSAGE_BYTES} bytes.")
+            check_message_size(len(body))
         try:
             if self.scope.headers.get("content-type") == MSGPACK_TYPE:
                 return msgspec.msgpack.decode(body, type=message_type)
@@ -112,7 +120,11 @@ class Exchange:
         content_type, codec = (MSGPACK_TYPE, msgspec.msgpack) if self._uses_msgpack else (JSON_TYPE, msgspec.json)
         self._protocol.write_bytes(status, [("content-type", content_type), *(headers or [])], codec.encode(message))
 
+    def send_metrics(self, body: bytes) -> None:
+        self._protocol.write_bytes(200, [("content-type", METRICS_TYPE)], body)
+
     def send_error(self, error: ReplayHubError) -> None:
+        self.status = error.http_status
         if self._writer:
             self._writer.abort()
             return
@@ -127,6 +139,7 @@ class Exchange:
         self._writer = self._protocol.writer(status, headers)
 
     async def send_chunk(self, chunk: Chunk) -> None:
+        self.streamed_bytes += len(chunk)
         try:
             async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
                 await self._writer.write_bytes(chunk)
@@ -134,8 +147,16 @@ class Exchange:
             raise UnreachableError("The client stopped reading the response.") from error
 
 
+class Metrics(Protocol):
+    def record_exchange(self, exchange: Exchange) -> None: ...
+
+    async def render_metrics(self, token: str) -> bytes: ...
+
+
 class Application:
-    def __init__(self, service: Service) -> None:
+    def __init__(self, service: Service, metrics: Metrics) -> None:
+        self._metrics = metrics
+        self._limiter = RequestLimiter()
         self._service = service
         self._request_types = {get_request_path(request_type): request_type for request_type in service.routes}
         self._request_tasks: set[asyncio.Task[Any] | None] = set()
@@ -162,17 +183,25 @@ class Application:
             exchange.send_error(UnavailableError("Internal error. The node's log has the details."))
         else:
             return
+        finally:
+            self._metrics.record_exchange(exchange)
         await exchange.discard_body()
 
     async def _dispatch(self, exchange: Exchange) -> None:
         method, path = exchange.scope.method, exchange.scope.path
         if method == "POST" and (request_type := self._request_types.get(path)):
+            exchange.route = path.rpartition("/")[2]
             principal = self._service.authenticate(exchange.get_token())
-            request = await exchange.read_message(request_type)
-            exchange.send_message(await self._service.handle_request(principal, request))
+            with self._limiter.admit_message(principal.name, exchange.get_max_message_size()):
+                request = await exchange.read_message(request_type)
+                exchange.send_message(await self._service.handle_request(principal, request))
+        elif method == "GET" and path == "/metrics":
+            exchange.send_metrics(await self._metrics.render_metrics(exchange.get_token()))
         elif method == "GET" and path.startswith(SEGMENTS_PATH):
+            exchange.route = "download"
             await self._send_segment(exchange, validate_segment_id(path.removeprefix(SEGMENTS_PATH)))
         elif method == "PUT" and path.startswith((SEGMENTS_PATH, REPLICAS_PATH)):
+            exchange.route = "upload" if path.startswith(SEGMENTS_PATH) else "second-copy"
             await self._receive_segment(exchange, validate_segment_id(path.split("/", 3)[3]))
         elif method == "GET" and path in {"/healthz", "/readyz"}:
             if path == "/readyz":

@@ -1,0 +1,103 @@
+"""Turns a node's status into metrics. A hub adds those of the sites that report to it, which operators cannot reach."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, NodeStatus, SiteStatus
+
+DESCRIPTIONS = {
+    "ready": "1 unless the node is starting or recovering.",
+    "segments": "Live segments in the node's catalog.",
+    "segment_bytes": "Size of the live segments in the node's catalog.",
+    "damaged_rows": "Catalog rows that await repair.",
+    "cache_bytes": "Size of the cache.",
+    "free_bytes": "Free space on the data disk.",
+    "output_bytes_per_second": "The network's mean output over a day; for a site, the part that it prefetches.",
+    "credential_expiry_timestamp_seconds": "When the node's credentials expire unless they are renewed.",
+    "link_up": "1 if the node's latest exchange with the hub succeeded.",
+    "replicas": "Replicas that the hub holds.",
+    "replica_bytes": "Size of the hub's replicas.",
+    "storage_cap_bytes": "The hub's storage_cap.",
+    "single_copy_segments": "Replicas without a confirmed second copy on a reachable hub.",
+    "repair_backlog_segments": "Replicas whose placement the hub has yet to check.",
+    "pending_records": "Records that no second hub has stored yet.",
+    "sync_lag_records": "Records that the peer was last seen to lack.",
+    "disk_full_seconds": "Time until replicas fill the disk. Absent without output, or if storage_cap prevents it.",
+    "report_age_seconds": "Time since the hub received the site's latest report.",
+    "outbox_segments": "Segments that are not saved yet.",
+    "outbox_held_segments": "Unsaved segments that a schema holds back.",
+    "outbox_bytes": "Size of the unsaved segments.",
+    "outbox_capacity_bytes": "The site's outbox_size.",
+    "outbox_age_seconds": "Age of the oldest unsaved segment.",
+    "prefetch_backlog_segments": "Segments that the site has queued for download.",
+    "download_capacity_bytes_per_second": "The site's recent download rate while it was downloading.",
+    "downloaded_bytes_total": "Bytes that the site received from hubs.",
+    "agent_backlog_segments": "An upper bound on the agent's unlearned segments.",
+    "agent_rejected_segments": "Segments that the agent has rejected.",
+    "agent_last_pull_timestamp_seconds": "When the agent last pulled.",
+    "admission_active": "Transfers that hold a slot of the pool.",
+    "admission_refusals_total": "Transfers that the pool refused with 429.",
+}
+
+
+class Sample(NamedTuple):
+    name: str  # A key of DESCRIPTIONS.
+    value: float | None
+    labels: dict[str, str]
+
+
+def generate_samples(status: HubStatus | SiteStatus, now: float) -> Iterator[Sample]:
+    labels = {"node": status.name, "role": "hub" if isinstance(status, HubStatus) else "site"}
+    values = _get_hub_values(status) if isinstance(status, HubStatus) else _get_site_values(status, now)
+    yield from (Sample(name, value, labels) for name, value in (_get_common_values(status) | values).items())
+    yield from (Sample("link_up", link.is_up, labels | {"peer": link.name}) for link in status.links)
+    if isinstance(status, HubStatus):
+        yield from (Sample("sync_lag_records", lag, labels | {"peer": peer}) for peer, lag in status.sync_lag.items())
+        for report in status.sites:
+            yield Sample("report_age_seconds", now - report.time, {"node": report.status.name, "role": "site"})
+            if now - report.time <= MAX_REPORT_AGE_SECONDS:  # An older one would contradict other hubs' reports.
+                yield from generate_samples(report.status, report.time)
+    else:
+        for agent in status.agents:
+            agent_labels = labels | {"agent": agent.name}
+            yield Sample("agent_backlog_segments", agent.backlog_count, agent_labels)
+            yield Sample("agent_rejected_segments", len(agent.rejections), agent_labels)
+            yield Sample("agent_last_pull_timestamp_seconds", agent.last_pull_time, agent_labels)
+
+
+def _get_common_values(node: NodeStatus) -> dict[str, float | None]:
+    return {
+        "ready": node.state not in {"starting", "recovering"},
+        "segments": node.segment_count,
+        "segment_bytes": node.segment_bytes,
+        "damaged_rows": node.damaged_row_count,
+        "cache_bytes": node.cache_bytes,
+        "free_bytes": node.free_bytes,
+        "output_bytes_per_second": node.output_bytes_per_second,
+        "credential_expiry_timestamp_seconds": node.credential_expiry_time,
+    }
+
+
+def _get_hub_values(hub: HubStatus) -> dict[str, float | None]:
+    return {
+        "replicas": hub.replica_count,
+        "replica_bytes": hub.replica_bytes,
+        "storage_cap_bytes": hub.storage_cap,
+        "single_copy_segments": hub.under_replicated_count,
+        "repair_backlog_segments": hub.repair_backlog_count,
+        "pending_records": hub.pending_record_count,
+        "disk_full_seconds": hub.estimate_seconds_until_full(),
+    }
+
+
+def _get_site_values(site: SiteStatus, now: float) -> dict[str, float | None]:
+    return {
+        "outbox_segments": site.outbox_count,
+        "outbox_held_segments": site.held_count,
+        "outbox_bytes": site.outbox_bytes,
+        "outbox_capacity_bytes": site.outbox_capacity_bytes,
+        "outbox_age_seconds": max(0.0, now - (site.oldest_queued_time or now)),
+        "prefetch_backlog_segments": site.prefetch_backlog_count,
+        "download_capacity_bytes_per_second": site.download_bytes_per_second,
+        "downloaded_bytes_total": site.downloaded_bytes,
+    }
