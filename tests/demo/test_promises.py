@@ -8,7 +8,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from replayhub.cli import demo
-from replayhub.demo.plan import AgentPlan, DemoPlan
+from replayhub.demo.plan import AgentPlan, DemoPlan, Source
 from replayhub.demo.promises import PromiseChecker
 from replayhub.demo.records import (
     AgentFailure,
@@ -31,12 +31,12 @@ PLAN = DemoPlan(
     duration_seconds=10,
     round_seconds=1,
     agents=[
-        AgentPlan("writer", "site-1", 0, TASKS[0], 0, True, [1]),
-        AgentPlan("reader", "site-2", 0, TASKS[1], 1, False, [9]),
+        AgentPlan("writer", "site-1", 0, True, [1], [[Source(0, TASKS[0])]]),
+        AgentPlan("reader", "site-2", 1, False, [9], [[Source(1, TASKS[1])]]),
     ],
 )
 VALID_RECORDS = {
-    **{agent.name: Evaluation(0, agent.name, dict.fromkeys(TASKS, 14.0)) for agent in PLAN.agents},
+    **{agent.name: Evaluation(0, agent.name, agent.site, 0, dict.fromkeys(TASKS, 14.0)) for agent in PLAN.agents},
     "publication": Publication(1.5, "writer", "live"),
     "pruned_publication": Publication(1.5, "writer", "pruned"),
     "writer_exchange": Exchange(2, "writer", 0),
@@ -66,6 +66,7 @@ def create_history(**changes):
         ({"final_count": CopyCount(10, 2, 0, 0)}, ["P1"]),
         ({"final_count": None}, ["P1"]),
         ({"outage_count": CopyCount(3, 1, 2, 1)}, ["P2"]),
+        ({"outage_count": CopyCount(3, 1, 2, 1), "second_outage_count": CopyCount(7, 1, 1, 0)}, ["P2"]),
         ({"delivery": None}, ["P2"]),
         ({"delivery": replace(DELIVERY, content_hash="other")}, ["P2"]),
         ({"extra": DELIVERY}, ["P3"]),
@@ -108,8 +109,8 @@ def test_turnaround_includes_every_delivery_that_was_due(changes, expected_secon
 
 def test_a_broken_promise_gives_exit_status_1_and_an_escaped_report(monkeypatch, tmp_path):
     history = create_history(delivery=None, extra=AgentFailure(10, "reader", "<script>"))
-    monkeypatch.setattr(demo, "run_scenario", lambda *_arguments: history)
-    monkeypatch.setattr(demo, "create_plan", lambda *_arguments: PLAN)
+    monkeypatch.setattr("replayhub.demo.scenario.run_scenario", lambda *_arguments: history)
+    monkeypatch.setattr("replayhub.demo.plan.create_plan", lambda *_arguments: PLAN)
     monkeypatch.setattr(demo.signal, "signal", lambda *_arguments: None)
     result = CliRunner().invoke(demo.command, ["--output", str(tmp_path)], catch_exceptions=False)
     assert result.exit_code == 1

@@ -6,6 +6,7 @@ import itertools
 import msgspec
 
 import replayhub
+from replayhub.demo.fault_proxy import FaultProxy
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNetwork, reserve_ports
@@ -13,7 +14,6 @@ from replayhub.deployment.provision import ADMIN_KIT_NAME, provision_network
 from replayhub.transport.blocking import BlockingChannel
 from tests.harness.commands import run_cli
 from tests.harness.node import Node
-from tests.harness.proxy import FaultProxy
 from tests.harness.waiting import wait_until
 
 
@@ -64,9 +64,7 @@ class Network(LocalNetwork):
         node = self.nodes[config_path.parent.name] = Node(config_path)
         node.update_config(**self._configs[node.role])
         if self.proxy:
-            self.proxy.node_names_by_address[node.channel.url.removeprefix("https://")] = node.name
-            url = self.proxy.get_url(node.name)
-            node.environment |= {"HTTPS_PROXY": url, "https_proxy": url, "NO_PROXY": "", "no_proxy": ""}
+            node.environment |= self.proxy.register_node(node.name, node.channel.url)
         return node
 
     def get_agent_kit(self, site_name="site-1"):

@@ -11,6 +11,7 @@ from replayhub.errors import ReplayHubError
 _COMMAND_MODULES = {
     "agent": "agent",
     "demo": "demo",
+    "experiment": "experiment",
     "hub": "hub",
     "init": "init",
     "list": "listing",

@@ -2,25 +2,43 @@
 
 import math
 import os
+from typing import Literal
 
 import msgspec
 
 from replayhub.errors import InvalidRequestError
-from replayhub.learning.tasks import SITE_OFFSETS, TASKS
+from replayhub.learning.tasks import TASKS, format_site_name
 
 FAST_ROUNDS_PER_SLOW_ROUND = 4
 MIN_SLOW_ROUND_COUNT = 2
-DEFAULT_SLOW_ROUND_COUNT = 6
+
+
+FaultKind = Literal["kill", "prune", "restart", "partition", "heal"]
+DEMO_FAULTS: dict[float, FaultKind] = {0.35: "kill", 0.5: "prune", 0.65: "restart"}
+
+
+class Source(msgspec.Struct, frozen=True, order=True):
+    """The volumes on which one segment is collected."""
+
+    site_index: int
+    task: str
 
 
 class AgentPlan(msgspec.Struct, frozen=True):
     name: str
     site: str
-    site_offset: int
-    task: str  # The only task on which it collects experience.
     seed: int
     is_fast: bool
     round_end_times: list[float]  # Like all times in this package, in seconds since the agents started.
+    round_sources: list[list[Source]]  # The agent is evaluated on every site that these name.
+    batch_count: int = 600  # Gradient steps in each round.
+
+
+class LearningOptions(msgspec.Struct, frozen=True):
+    dataset_seed: int = 0
+    replay_bytes: int = 8_000_000
+    balance: tuple[str, ...] = ("task", "site")
+    is_sharing: bool = True
 
 
 class DemoPlan(msgspec.Struct, frozen=True):
@@ -29,6 +47,9 @@ class DemoPlan(msgspec.Struct, frozen=True):
     duration_seconds: float
     round_seconds: float  # At a fast site.
     agents: list[AgentPlan]
+    learning: LearningOptions = LearningOptions()
+    faults: dict[float, FaultKind] = msgspec.field(default_factory=DEMO_FAULTS.copy)  # By fraction of the duration.
+    storage_cap_bytes: int | None = None  # Of every hub.
 
 
 def count_usable_cores() -> int:
@@ -48,6 +69,7 @@ def create_plan(
     agent_count: int,
     duration_seconds: float | None = None,
     round_seconds: float | None = None,
+    default_slow_round_count: int = 6,
 ) -> DemoPlan:
     """Spread the agents over the sites, of which every second one is fast, and stagger their rounds."""
     if round_seconds is None:
@@ -56,7 +78,7 @@ def create_plan(
         raise InvalidRequestError(f"--round-interval must be at least 0.1s, not {round_seconds:g}s.")
     slow_round_seconds = FAST_ROUNDS_PER_SLOW_ROUND * round_seconds
     if duration_seconds is None:
-        duration_seconds = DEFAULT_SLOW_ROUND_COUNT * slow_round_seconds
+        duration_seconds = default_slow_round_count * slow_round_seconds
     if not MIN_SLOW_ROUND_COUNT * slow_round_seconds <= duration_seconds <= 3600:
         raise InvalidRequestError(
             f"--duration must be between {MIN_SLOW_ROUND_COUNT * slow_round_seconds:g}s ({MIN_SLOW_ROUND_COUNT} rounds "
@@ -73,12 +95,11 @@ def create_plan(
         agents.append(
             AgentPlan(
                 name=f"agent-{index + 1}",
-                site=f"site-{site_index + 1}",
-                site_offset=SITE_OFFSETS[site_index % len(SITE_OFFSETS)],
-                task=TASKS[(site_index + index_in_site) % len(TASKS)],
+                site=format_site_name(site_index),
                 seed=index,
                 is_fast=is_fast,
                 round_end_times=[(number + phase) * duration_seconds / round_count for number in range(round_count)],
+                round_sources=[[Source(site_index, TASKS[(site_index + index_in_site) % len(TASKS)])]] * round_count,
             )
         )
     return DemoPlan(hub_count, site_count, duration_seconds, round_seconds, agents)

@@ -13,7 +13,17 @@ from replayhub.learning.tasks import TASKS
 MAX_LINE_INTERVAL_SECONDS = 10.0
 
 
-class ProgressDisplay:
+class ProgressListener:
+    """Receives the progress of a scenario. This base class ignores it."""
+
+    def print_message(self, message: str) -> None: ...
+
+    def print_event(self, time: float, description: str) -> None: ...
+
+    def update_progress(self, time: float, history: History) -> None: ...
+
+
+class ProgressDisplay(ProgressListener):
     def __init__(self, plan: DemoPlan) -> None:
         self._console = Console(stderr=True, markup=False, highlight=False, soft_wrap=True)
         columns = (SpinnerColumn(), BarColumn(), MofNCompleteColumn(), "rounds")

@@ -39,7 +39,8 @@ class PromiseChecker:
     def __init__(self, plan: DemoPlan, history: History) -> None:
         self._plan = plan
         self._history = history
-        self._prune_times = {prune.segment_id: prune.time for prune in history.get_records(Prune)}
+        prunes = sorted(history.get_records(Prune), key=lambda prune: -prune.time)
+        self._prune_times = {prune.segment_id: prune.time for prune in prunes}  # The earliest of each segment.
         self._live_publications = [
             record for record in history.get_records(Publication) if record.segment_id not in self._prune_times
         ]
@@ -54,7 +55,8 @@ class PromiseChecker:
                 del times[segment_id]
 
     def check_promises(self) -> list[CheckResult]:
-        return [
+        fault_kinds = self._plan.faults.values()
+        results = [
             _create_result(
                 "P1 Saved",
                 f"{len(self._live_publications):,} live segments were saved, and have two copies at the end",
@@ -62,8 +64,8 @@ class PromiseChecker:
             ),
             _create_result(
                 "P2 No loss",
-                "none was lost in the outage, and each reached every other agent intact",
-                [*self._find_missing_copies(1, 0), *self._find_missing_deliveries()],
+                "none was lost, and each reached every other agent intact",
+                [*(self._find_missing_copies(1, 0) if "kill" in fault_kinds else []), *self._find_missing_deliveries()],
             ),
             _create_result(
                 "P3 Once",
@@ -75,14 +77,15 @@ class PromiseChecker:
                 f"all {self._plan.hub_count} hubs listed every segment within {CONVERGENCE_LIMIT_SECONDS:g} s",
                 self._find_late_listings(),
             ),
-            _create_result(
-                "P5 Pruned", "the segment pruned during the outage is gone everywhere", self._find_pruned_segments()
-            ),
+            _create_result("P5 Pruned", "every pruned segment is gone everywhere", self._find_pruned_segments()),
             _create_result("Rounds", "every agent finished every round", self._find_unfinished_rounds()),
         ]
+        return [result for result in results if result.name != "P5 Pruned" or "prune" in fault_kinds]
 
     def _find_missing_copies(self, required_count: int, min_checked_count: int) -> Iterator[str]:
         counts = [count for count in self._history.get_records(CopyCount) if count.required_count == required_count]
+        if required_count == 1:  # Every outage counts. Two copies are required only at the end.
+            counts.sort(key=lambda count: count.fault_count)
         if not counts or counts[-1].checked_count < min_checked_count:
             yield "The copies of some segments were not counted."
         elif counts[-1].fault_count:

@@ -13,6 +13,8 @@ class Record(msgspec.Struct, tag=True):
 
 class Evaluation(Record):
     agent: str
+    site: str  # Whose held-out volumes were used.
+    step_count: int  # Gradient steps so far.
     errors: dict[str, float]  # In voxels, by task.
 
 
@@ -46,7 +48,7 @@ class Listing(Record):
 
 
 class Prune(Record):
-    """`time` is before the request was sent."""
+    """`time` is before any node applied it."""
 
     segment_id: str
 

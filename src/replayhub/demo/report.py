@@ -68,7 +68,7 @@ def create_report(plan: DemoPlan, history: History) -> Report:
     turnarounds = sorted(result.turnaround_seconds for result in rounds)
     quantiles = {"median": 0.5, "p99": 0.99, "max": 1} if len(rounds) >= 1000 else {"median": 0.5, "max": 1}
     evaluations = sorted(history.get_records(Evaluation), key=lambda record: record.time)
-    final_errors = {record.agent: record.errors for record in evaluations}
+    final_errors = {(record.agent, record.site): record.errors for record in evaluations}
     return Report(
         passed=all(check.passed for check in checks),
         hub_count=plan.hub_count,
@@ -81,8 +81,8 @@ def create_report(plan: DemoPlan, history: History) -> Report:
         checks=checks,
         faults=history.get_records(Fault),
         final_errors_by_site={
-            site: _average_errors([final_errors[agent.name] for agent in plan.agents if agent.site == site])
-            for site in dict.fromkeys(agent.site for agent in plan.agents)
+            site: average_errors([errors for key, errors in final_errors.items() if key[1] == site])
+            for site in sorted({site for _, site in final_errors}, key=lambda name: (len(name), name))
         },
         learning_curve=list(_compute_learning_curve(evaluations)),
         rounds=rounds,
@@ -111,7 +111,7 @@ def compute_turnarounds(plan: DemoPlan, history: History) -> Iterator[RoundResul
             yield RoundResult(agent.name, agent.is_fast, end_time, finish_time - end_time)
 
 
-def _average_errors(errors_of_agents: Collection[TaskErrors]) -> TaskErrors:
+def average_errors(errors_of_agents: Collection[TaskErrors]) -> TaskErrors:
     return {task: round(statistics.fmean(errors[task] for errors in errors_of_agents), 3) for task in TASKS}
 
 
@@ -119,8 +119,8 @@ def _compute_learning_curve(evaluations: list[Evaluation]) -> Iterator[CurvePoin
     """Yield, at even intervals, the mean over agents of their latest evaluation."""
     for index in range(CURVE_INTERVAL_COUNT + 1):
         time = evaluations[-1].time * (index / CURVE_INTERVAL_COUNT)
-        latest_errors = {record.agent: record.errors for record in evaluations if record.time <= time}
-        yield CurvePoint(time, _average_errors(latest_errors.values()))
+        latest_errors = {(record.agent, record.site): record.errors for record in evaluations if record.time <= time}
+        yield CurvePoint(time, average_errors(latest_errors.values()))
 
 
 def format_summary(report: Report) -> str:

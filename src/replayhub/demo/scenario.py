@@ -1,13 +1,17 @@
 """Runs a demo: starts the nodes and agents, injects the faults, and observes the hubs."""
 
 import contextlib
+import itertools
+import shutil
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from replayhub.client.listing import iterate_segments
-from replayhub.demo.plan import DemoPlan
-from replayhub.demo.progress import ProgressDisplay
+from replayhub.demo.fault_proxy import FaultProxy
+from replayhub.demo.plan import DemoPlan, FaultKind
+from replayhub.demo.progress import ProgressListener
 from replayhub.demo.promises import CONVERGENCE_LIMIT_SECONDS, PromiseChecker
 from replayhub.demo.records import (
     AgentFailure,
@@ -22,28 +26,45 @@ from replayhub.demo.records import (
 )
 from replayhub.demo.worker_pool import WorkerPool
 from replayhub.deployment.inventory import create_local_inventory
-from replayhub.deployment.local_network import READY_TIMEOUT_SECONDS, LocalNetwork, reserve_ports
+from replayhub.deployment.local_network import READY_TIMEOUT_SECONDS, LocalNetwork, LocalNode, reserve_ports
 from replayhub.deployment.provision import provision_network
 from replayhub.errors import ReplayHubError, UnavailableError
 from replayhub.transport.messages.admin import CountCopies, PruneSegments
+from replayhub.transport.messages.agent import ListPruned
 from replayhub.transport.messages.status import ListSegments
 
 POLL_SECONDS = 0.5
-KILLED_HUB = "hub-1"  # The preferred hub of site-1, which is fast.
+KILLED_HUBS = ("hub-1", "hub-3")  # In turn. They are the preferred hubs of site-1 and site-3, which are fast.
 OPERATOR_HUB = "hub-2"
-KILL_FRACTION = 0.35
-RESTART_FRACTION = 0.65
 
 
-def run_scenario(plan: DemoPlan, network_directory: Path, display: ProgressDisplay) -> History:
+def run_scenario(plan: DemoPlan, log_directory: Path, display: ProgressListener) -> History:
+    """Run `plan` on a temporary network, whose logs are copied into the existing `log_directory`."""
+    # The directory is deleted afterwards: it holds only this run's synthetic data and credentials.
+    with tempfile.TemporaryDirectory(prefix="replayhub-demo-") as directory_name:
+        network_directory = Path(directory_name)
+        try:
+            return _run_network(plan, network_directory, display)
+        except ReplayHubError as error:
+            raise ReplayHubError(f"{error} The logs are in {log_directory}.") from error
+        finally:
+            for log_path in network_directory.glob("*/node.log"):
+                shutil.copyfile(log_path, log_directory / f"{log_path.parent.name}.log")
+            for log_path in network_directory.glob("*.log"):
+                shutil.copy(log_path, log_directory)
+
+
+def _run_network(plan: DemoPlan, network_directory: Path, display: ProgressListener) -> History:
     history = History()
     base_port, reservation = reserve_ports()
-    with reservation:
+    with reservation, contextlib.closing(FaultProxy()) as proxy:
         display.print_message(f"Starting {plan.hub_count} hubs and {plan.site_count} sites, each in its own process.")
         provision_network(network_directory, create_local_inventory(plan.hub_count, plan.site_count, base_port))
+        for config_path in network_directory.glob("*/hub.toml") if plan.storage_cap_bytes else ():
+            config_path.write_text(f'storage_cap = "{plan.storage_cap_bytes} B"\n{config_path.read_text()}')
         with LocalNetwork(network_directory) as network, WorkerPool(network_directory, history) as workers:
-            network.start_nodes()
-            scenario = _Scenario(plan, network, workers, history, display)
+            scenario = _Scenario(plan, network, proxy, workers, history, display)
+            scenario.start_nodes()
             scenario.start_agents()
             scenario.inject_faults()
             scenario.wait_for_convergence()
@@ -52,15 +73,30 @@ def run_scenario(plan: DemoPlan, network_directory: Path, display: ProgressDispl
 
 class _Scenario:
     def __init__(
-        self, plan: DemoPlan, network: LocalNetwork, workers: WorkerPool, history: History, display: ProgressDisplay
+        self,
+        plan: DemoPlan,
+        network: LocalNetwork,
+        proxy: FaultProxy,
+        workers: WorkerPool,
+        history: History,
+        display: ProgressListener,
     ) -> None:
         self._plan = plan
         self._network = network
+        self._proxy = proxy
+        self._victim_names = itertools.cycle(KILLED_HUBS)
         self._workers = workers
         self._history = history
         self._display = display
         self._channels = {name: node.create_channel() for name, node in network.nodes.items() if node.role == "hub"}
         self._listings = {name: ListingTracker(name) for name in self._channels}
+        self._start_time = time.monotonic()
+
+    def start_nodes(self) -> None:
+        for node in self._network.nodes.values():
+            self._start_node(node)
+        for node in self._network.nodes.values():
+            node.wait_until_ready()
         self._start_time = time.monotonic()
 
     def start_agents(self) -> None:
@@ -69,7 +105,7 @@ class _Scenario:
             f"Fast sites end a round every {self._plan.round_seconds:g} s, four times as often as slow sites."
         )
         self._workers.start_workers(self._plan)
-        while len(self._history.get_records(Evaluation)) < len(self._plan.agents):
+        while len({record.agent for record in self._history.get_records(Evaluation)}) < len(self._plan.agents):
             self._workers.check_running()
             for failure in self._history.get_records(AgentFailure):
                 raise ReplayHubError(f"{failure.agent} could not start: {failure.message}")
@@ -80,23 +116,17 @@ class _Scenario:
         self._workers.start_rounds(self._start_time)
 
     def inject_faults(self) -> None:
-        hub = self._network.nodes[KILLED_HUB]
-        self._observe_until(KILL_FRACTION * self._plan.duration_seconds)
-        self._observe_until(
-            self._get_time() + CONVERGENCE_LIMIT_SECONDS, lambda: bool(self._history.get_records(Publication))
-        )
-        hub.kill()
-        self._record_fault(f"{KILLED_HUB} killed")
-        self._count_copies(required_count=1)
-        self._observe_until((KILL_FRACTION + RESTART_FRACTION) / 2 * self._plan.duration_seconds)
-        for publication in self._history.get_records(Publication)[:1]:
-            # This deletes synthetic data of the demo's own network. The killed hub restarts without knowing of it.
-            self._history.append(Prune(self._get_time(), publication.segment_id))
-            self._channels[OPERATOR_HUB].call(PruneSegments([publication.segment_id], "Recalled by the demo"))
-            self._record_fault("segment pruned")
-        self._observe_until(RESTART_FRACTION * self._plan.duration_seconds)
-        hub.start()
-        self._record_fault(f"{KILLED_HUB} restarted", ends_outage=True)
+        injectors: dict[FaultKind, Callable[[], None]] = {
+            "kill": self._kill_hub,
+            "prune": self._prune_first_segment,
+            "restart": self._restart_hubs,
+            "partition": lambda: self._set_partition(is_partitioned=True),
+            "heal": lambda: self._set_partition(is_partitioned=False),
+        }
+        self._observe_until(CONVERGENCE_LIMIT_SECONDS, lambda: bool(self._history.get_records(Publication)))
+        for fraction, kind in sorted(self._plan.faults.items()):
+            self._observe_until(fraction * self._plan.duration_seconds)
+            injectors[kind]()
 
     def wait_for_convergence(self) -> None:
         """Let the agents receive the last segments. A check that still fails at the limit is a broken promise."""
@@ -109,7 +139,52 @@ class _Scenario:
             for exchange in self._history.get_records(Exchange)[-1:]:
                 deadline = max(deadline, exchange.time + CONVERGENCE_LIMIT_SECONDS)
 
+    def _start_node(self, node: LocalNode) -> None:
+        needs_proxy = "partition" in self._plan.faults.values()
+        node.start(environment=self._proxy.register_node(node.name, node.create_channel().url) if needs_proxy else None)
+
+    def _kill_hub(self) -> None:
+        for hub_name in self._channels:  # P2 covers the loss of one hub at a time.
+            self._network.nodes[hub_name].wait_until_ready()
+        name = next(self._victim_names)
+        self._network.nodes[name].kill()
+        self._record_fault(f"{name} killed")
+        self._count_copies(required_count=1)
+
+    def _prune_first_segment(self) -> None:
+        for publication in self._history.get_records(Publication)[:1]:
+            # This deletes synthetic data of the demo's own network. The killed hub restarts without knowing of it.
+            self._history.append(Prune(self._get_time(), publication.segment_id))
+            self._channels[OPERATOR_HUB].call(PruneSegments([publication.segment_id], "Recalled by the demo"))
+            self._record_fault("segment pruned")
+
+    def _restart_hubs(self) -> None:
+        for node in self._network.nodes.values():
+            if node.process is None:
+                self._start_node(node)
+                self._record_fault(f"{node.name} restarted", ends_outage=True)
+
+    def _set_partition(self, *, is_partitioned: bool) -> None:
+        """Cut or restore the links between odd and even nodes, and thus between fast and slow sites."""
+        parities = {name: int(name.rpartition("-")[2]) % 2 for name in self._network.nodes}
+        for client, server in itertools.permutations(parities, 2):
+            if parities[client] != parities[server]:
+                self._proxy.configure_link(client, server, "cut" if is_partitioned else "open")
+        self._record_fault("partition" if is_partitioned else "partition ended", ends_outage=not is_partitioned)
+
+    def _record_cap_prunes(self) -> None:
+        recorded_ids = {prune.segment_id for prune in self._history.get_records(Prune)}
+        start_wall_time = time.time() - self._get_time()
+        channel, page = self._network.nodes["site-1"].create_channel(), None
+        while page is None or not page.is_complete:
+            page = channel.call(ListPruned(page.position if page else None))
+            for prune in page.prunes:
+                for segment_id in set(prune.ids) - recorded_ids:
+                    self._history.append(Prune(prune.time - start_wall_time, segment_id))
+
     def _is_outcome_final(self) -> bool:
+        if self._plan.storage_cap_bytes:  # Without a cap, any further prune must fail the checks.
+            self._record_cap_prunes()
         self._count_copies(required_count=2)
         results = PromiseChecker(self._plan, self._history).check_promises()
         return all(result.passed for result in results) or bool(self._history.get_records(AgentFailure))

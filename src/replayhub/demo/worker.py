@@ -15,10 +15,11 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from replayhub import Agent
-from replayhub.demo.plan import AgentPlan
+from replayhub import Agent, ReplayBuffer
+from replayhub.demo.plan import AgentPlan, LearningOptions
 from replayhub.demo.records import AgentFailure, Delivery, Evaluation, Exchange, ListingTracker, Publication, Record
 from replayhub.learning.agent_loop import AgentLoop
+from replayhub.learning.tasks import SiteDataset
 
 _output_lock = threading.Lock()
 _training_lock = threading.Lock()  # Concurrent training would only contend for the GIL, and delay exchanges.
@@ -28,6 +29,7 @@ class WorkerPlan(msgspec.Struct):
     network_directory: str
     poll_seconds: float  # The interval between pulls after an agent's last round.
     agents: list[AgentPlan]
+    learning: LearningOptions
 
 
 def emit_record(record: Record) -> None:
@@ -38,31 +40,40 @@ def emit_record(record: Record) -> None:
 class RecordingAgent:
     """Runs an `AgentLoop` on its schedule, and records what it sent and received."""
 
-    def __init__(self, plan: AgentPlan, kit_path: Path, start_time: Future[float]) -> None:
+    def __init__(self, plan: AgentPlan, options: LearningOptions, kit_path: Path, start_time: Future[float]) -> None:
         self._plan = plan
         self._kit_path = kit_path
         self._start_time = start_time
         self._listings = ListingTracker(plan.name)
-        self._loop = AgentLoop(Agent(plan.name, kit_path), plan.site, plan.site_offset, plan.seed)
+        site_indices = sorted({source.site_index for sources in plan.round_sources for source in sources})
+        self._datasets = {index: SiteDataset(index, options.dataset_seed) for index in site_indices}
+        buffer = ReplayBuffer(options.replay_bytes, options.balance)
+        self._loop = AgentLoop(Agent(plan.name, kit_path), buffer, plan.seed, is_sharing=options.is_sharing)
 
     def run_rounds(self) -> None:
         plan, loop = self._plan, self._loop
-        emit_record(Evaluation(0, plan.name, loop.measure_errors()))
+        self.record_evaluations(0)
         for round_index, end_time in enumerate(plan.round_end_times):
             if round_index == len(plan.round_end_times) // 2:  # P3 must also hold across sessions.
                 loop.agent.close()
                 loop.agent = Agent(plan.name, self._kit_path)
-            columns = loop.collect_experience(plan.task)
+            sources = [(self._datasets[source.site_index], source.task) for source in plan.round_sources[round_index]]
+            experience = [(dataset, task, loop.collect_experience(dataset, task)) for dataset, task in sources]
             time.sleep(max(0, end_time - self._get_time()))
-            receipt = loop.publish_experience(plan.task, columns)
-            receipt.wait()
-            emit_record(Publication(self._get_time(), plan.name, receipt.segment_id))
+            for receipt in [loop.publish_experience(*item) for item in experience]:
+                receipt.wait()
+                emit_record(Publication(self._get_time(), plan.name, receipt.segment_id))
             self.pull_segments()
             emit_record(Exchange(self._get_time(), plan.name, round_index))
             self.record_listing()
             with _training_lock:
-                loop.train_learner()
-                emit_record(Evaluation(self._get_time(), plan.name, loop.measure_errors()))
+                loop.train_learner(plan.batch_count)
+                self.record_evaluations(self._get_time())
+
+    def record_evaluations(self, record_time: float) -> None:
+        for dataset in self._datasets.values():
+            errors = self._loop.measure_errors(dataset)
+            emit_record(Evaluation(record_time, self._plan.name, dataset.site, self._loop.learner.step_count, errors))
 
     def pull_segments(self) -> None:
         for segment in self._loop.pull_experience():
@@ -81,7 +92,8 @@ class RecordingAgent:
 
 def run_agent(worker_plan: WorkerPlan, plan: AgentPlan, start_time: Future[float]) -> None:
     try:
-        agent = RecordingAgent(plan, Path(worker_plan.network_directory, plan.site, "agent.toml"), start_time)
+        kit_path = Path(worker_plan.network_directory, plan.site, "agent.toml")
+        agent = RecordingAgent(plan, worker_plan.learning, kit_path, start_time)
         agent.run_rounds()
         while True:
             agent.pull_segments()

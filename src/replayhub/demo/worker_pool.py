@@ -46,7 +46,8 @@ class WorkerPool(contextlib.ExitStack):
             self.callback(reader.join)
             self.callback(process.kill)
             agents = plan.agents[index::worker_count]
-            _send_message(process, worker.WorkerPlan(str(self._network_directory), plan.round_seconds / 2, agents))
+            directory, poll_seconds = str(self._network_directory), plan.round_seconds / 2
+            _send_message(process, worker.WorkerPlan(directory, poll_seconds, agents, plan.learning))
 
     def start_rounds(self, start_time: float) -> None:
         """`start_time` is a value of `time.monotonic`, which all processes of a host share."""

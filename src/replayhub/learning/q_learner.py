@@ -2,14 +2,17 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from typing import Any
 
 import numpy as np
 
+from replayhub import ReplayBuffer
 from replayhub.learning.tasks import CROP_SHAPE, MOVES, TASKS, Array
 
 INPUT_SIZE = math.prod(CROP_SHAPE) + len(TASKS)
 HIDDEN_SIZE = 64
 BATCH_SIZE = 64
+BATCHES_PER_TARGET_UPDATE = 200
 DISCOUNT = 0.5
 LEARNING_RATE = 0.002
 ADAM_BETAS = (0.9, 0.999)
@@ -42,6 +45,20 @@ class QLearner:
     def select_actions(self, task: str, observations: Array) -> Array:
         _, values = self._run_network(encode_inputs([task] * len(observations), observations))
         return np.asarray(values.argmax(axis=1))
+
+    def state_dict(self) -> dict[str, Any]:
+        vectors = np.stack([self.parameters, self._first_moment, self._second_moment])
+        return {"vectors": vectors.tolist(), "step_count": self.step_count}
+
+    def load_state_dict(self, state: Mapping[str, Any]) -> None:
+        self.parameters[:], self._first_moment[:], self._second_moment[:] = state["vectors"]
+        self.step_count = state["step_count"]
+
+    def fit_buffer(self, buffer: ReplayBuffer, batch_count: int, generator: np.random.Generator) -> None:
+        """Take `batch_count` gradient steps, or none if a prune has emptied the buffer."""
+        for remaining_count in range(batch_count if len(buffer) else 0, 0, -BATCHES_PER_TARGET_UPDATE):
+            row_count = BATCH_SIZE * min(remaining_count, BATCHES_PER_TARGET_UPDATE)
+            self.fit_transitions(*buffer.sample_rows(row_count, generator))
 
     def fit_transitions(self, tasks: Array, columns: Mapping[str, Array]) -> None:
         """Take one gradient step for every BATCH_SIZE rows. The target network is fixed for the whole call."""

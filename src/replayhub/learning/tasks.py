@@ -62,3 +62,17 @@ class LandmarkVolumes:
         is_blocked = (next_positions == positions).all(axis=1)
         rewards = np.where(is_blocked, -1, self.measure_distances(volume_indices, positions) - distances)
         return StepResult(next_positions, rewards.astype(np.float32), distances <= 1)
+
+
+class SiteDataset:
+    """The training and the held-out volumes of one site, by task."""
+
+    def __init__(self, site_index: int, seed: int = 0) -> None:
+        self.site = format_site_name(site_index)
+        generator, offset = np.random.default_rng([seed, site_index, 1]), SITE_OFFSETS[site_index % len(SITE_OFFSETS)]
+        self.training = {task: LandmarkVolumes(task, offset, generator) for task in TASKS}
+        self.held_out = {task: LandmarkVolumes(task, offset, generator) for task in TASKS}
+
+
+def format_site_name(site_index: int) -> str:
+    return f"site-{site_index + 1}"
