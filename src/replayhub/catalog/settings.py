@@ -7,7 +7,8 @@ import msgspec
 
 from replayhub.segment.header import Column
 
-Role = Literal["agent", "site", "hub", "operator"]
+Role = Literal["agent", "invitee", "site", "hub", "operator"]
+AccessState = Literal["active", "suspended", "revoked"]
 
 
 class Setting(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -41,11 +42,51 @@ class StorageCap(Setting, frozen=True, kw_only=True):
     cap_bytes: int | None
 
 
+class Invitation(msgspec.Struct, frozen=True):
+    """The hash of a join code's token, and the one hub that may redeem it."""
+
+    token_hash: str
+    hub: str
+    expiry_time: float
+
+
 class Credential(Setting, frozen=True, kw_only=True):
     """The tokens of one hub, site or operator. Only their hashes are replicated."""
 
     role: Role
-    token_hashes: tuple[str, ...]
+    token_hashes: tuple[str, ...]  # Empty until an invited site joins.
+    expiry_time: float | None = None
+    epoch: int = 0  # Each reissue increments it.
+    invitation: Invitation | None = None
+
+    @property
+    def finality(self) -> int:
+        return self.epoch
+
+
+class RenewedToken(Setting, frozen=True, kw_only=True):
+    """A further token of a node, named "NODE/TOKEN_HASH". It is void once the node's credential lacks `root_hash`."""
+
+    root_hash: str
+    expiry_time: float
+
+    @property
+    def node_name(self) -> str:
+        return self.name.rpartition("/")[0]
+
+    @property
+    def token_hash(self) -> str:
+        return self.name.rpartition("/")[2]
+
+
+class SiteAccess(Setting, frozen=True, kw_only=True):
+    """Whether hubs accept a site's tokens. Only operators write it, so a renewal cannot undo it."""
+
+    state: AccessState
+
+    @property
+    def finality(self) -> int:
+        return int(self.state == "revoked")
 
 
 class SiteRegistration(Setting, frozen=True, kw_only=True):
@@ -84,10 +125,20 @@ class SchemaPolicy(Setting, frozen=True, kw_only=True):
     is_required: bool  # Segments of a task without a schema are refused.
 
 
-AnySetting = TaskSchema | SchemaPolicy | HubMember | StorageCap | Credential | SiteRegistration
+AnySetting = (
+    RenewedToken | SiteAccess | TaskSchema | SchemaPolicy | HubMember | StorageCap | Credential | SiteRegistration
+)
 S = TypeVar("S", bound=Setting)
 
 _decoder: msgspec.msgpack.Decoder[AnySetting] = msgspec.msgpack.Decoder(AnySetting)
+
+
+def decode_setting(body: bytes) -> AnySetting | None:
+    """Return None for a type from a newer release. Its record is stored and relayed, and applies after the upgrade."""
+    try:
+        return _decoder.decode(body)
+    except msgspec.ValidationError:
+        return None
 
 
 def _get_precedence(setting: Setting) -> tuple[int, int, bytes]:
@@ -111,11 +162,8 @@ class Settings:
             self.change_count += 1
 
     def apply_encoded(self, body: bytes) -> None:
-        try:
-            setting = _decoder.decode(body)
-        except msgspec.ValidationError:
-            return  # A type from a newer release. It is stored and relayed, and applies after the upgrade.
-        self.apply(setting)
+        if setting := decode_setting(body):
+            self.apply(setting)
 
     def get_all(self, setting_type: type[S]) -> Mapping[str, S]:
         return cast("Mapping[str, S]", self._by_type.get(setting_type, {}))
@@ -126,6 +174,20 @@ class Settings:
     def list_members(self) -> list[HubMember]:
         """Return the active and leaving hubs, ordered by name."""
         return [member for _, member in sorted(self.get_all(HubMember).items()) if member.state != "removed"]
+
+    def get_access_state(self, site_name: str) -> AccessState:
+        access = self.get(SiteAccess, site_name)
+        return access.state if access else "active"
+
+    def list_site_names(self) -> list[str]:
+        """Return the sites that have, or once had, a token and are not revoked, ordered by name."""
+        return sorted(
+            name
+            for name, credential in self.get_all(Credential).items()
+            if credential.role == "site"
+            and (credential.token_hashes or self.get(SiteRegistration, name))
+            and self.get_access_state(name) != "revoked"
+        )
 
     def list_settings(self) -> list[AnySetting]:
         return [cast("AnySetting", setting) for by_name in self._by_type.values() for setting in by_name.values()]

@@ -12,7 +12,8 @@ from replayhub.catalog.settings import Role, Setting
 from replayhub.catalog.vectors import count_missing
 from replayhub.concurrency import repeat_forever
 from replayhub.errors import UnavailableError
-from replayhub.hub import membership, retention
+from replayhub.hub import audit_log, membership, retention
+from replayhub.hub.access import AccessRequests
 from replayhub.hub.authentication import Authenticator
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.catalog_requests import CatalogRequests
@@ -35,12 +36,13 @@ from replayhub.node.schemas import enforce_schema
 from replayhub.node.throughput import OutputMeter
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.messages import admin, replication, safety, status, sync
+from replayhub.transport.messages import access, admin, replication, safety, status, sync
 from replayhub.transport.messages.base import Request, Upload, UploadResult
 from replayhub.transport.service import Principal, Route, SegmentSource
 
 HUBS: tuple[Role, ...] = ("hub",)
 SITES: tuple[Role, ...] = ("site",)
+INVITEES: tuple[Role, ...] = ("invitee",)
 OPERATORS: tuple[Role, ...] = ("operator",)
 
 
@@ -50,6 +52,7 @@ class HubOptions:
     initial_settings: Sequence[Setting]  # The members and credentials when this hub was provisioned.
     storage_cap: int | None = None
     allow_shrink: bool = False
+    accept_expired_tokens: bool = False
     repair_delay_seconds: float = 600.0
     cache_bytes: int = 16 * 10**9
     scrub_bytes_per_second: float = 50e6
@@ -60,7 +63,9 @@ class Hub(Node):
     def __init__(self, environment: Environment, options: HubOptions) -> None:
         super().__init__(environment, options.name, options.initial_settings)
         self.options = options
-        self.authenticator = Authenticator(self.catalog.settings)
+        self.authenticator = Authenticator(
+            self.catalog.settings, environment.get_wall_time, accept_expired_tokens=options.accept_expired_tokens
+        )
         self.author = RecordAuthor(environment, self.catalog, self._check_writable)
         self.sync = HubSync(self, self.get_hub_state)
         self.replicas = ReplicaStore(self, options.storage_cap)
@@ -87,6 +92,7 @@ class Hub(Node):
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
         schemas = SchemaRequests(self.author)
+        credentials = AccessRequests(self, self.author)
         catalog = CatalogRequests(self, self.author, self.sync)
         return {
             sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
@@ -111,6 +117,12 @@ class Hub(Node):
             admin.AuditCatalog: Route(OPERATORS, catalog.handle_audit),
             admin.ScrubReplicas: Route(OPERATORS, self.scrubber.handle_scrub),
             admin.CountCopies: Route(OPERATORS, self.surveyor.handle_count_copies),
+            access.InviteSite: Route(OPERATORS, credentials.handle_invite),
+            access.JoinSite: Route(INVITEES, credentials.handle_join),
+            access.SetSiteAccess: Route(OPERATORS, credentials.handle_set_access),
+            access.RenewToken: Route(HUBS + SITES, credentials.handle_renew),
+            access.ReplaceOperatorToken: Route(OPERATORS, credentials.handle_replace_operator_token),
+            access.ListAuditEvents: Route(OPERATORS, functools.partial(audit_log.handle_list_events, self.catalog)),
             admin.ListSettings: Route(OPERATORS, self.membership.handle_list_settings, needs_readiness=False),
             admin.AddHub: Route(OPERATORS, self.membership.handle_add_hub, needs_readiness=False),
             admin.RemoveHub: Route(OPERATORS, self.membership.handle_remove_hub, needs_readiness=False),
@@ -177,6 +189,7 @@ class Hub(Node):
 
     @contextlib.asynccontextmanager
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
+        principal.require_role(*HUBS, *SITES, *OPERATORS)
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
         if not is_peer:
             self.check_ready()

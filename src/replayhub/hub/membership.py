@@ -14,6 +14,7 @@ from replayhub.node.base import Node
 from replayhub.transport.messages.admin import AddHub, ListSettings, RemoveHub
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.service import Principal
+from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS
 
 DRAIN_CHECK_INTERVAL_SECONDS = 0.5
 
@@ -38,7 +39,10 @@ class Membership:
         if any(member.url == request.url for member in self._settings.list_members()):
             raise ConflictError(f"Another member already has the URL {request.url}.")
         member = HubMember(name=request.name, url=request.url, capacity_bytes=request.capacity_bytes)
-        credential = Credential(name=request.name, role="hub", token_hashes=(request.token_hash,))
+        expiry_time = self._node.environment.get_wall_time() + TOKEN_LIFETIME_SECONDS
+        credential = Credential(
+            name=request.name, role="hub", token_hashes=(request.token_hash,), expiry_time=expiry_time
+        )
         await self._publish_change(principal, request, [member, credential])
         return Empty()
 

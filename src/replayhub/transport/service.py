@@ -16,6 +16,7 @@ DEFAULT_CALL_TIMEOUT_SECONDS = 10.0
 class Principal(NamedTuple):
     role: Role
     name: str
+    token_hash: str = ""
 
     def require_role(self, *roles: Role) -> None:
         if self.role not in roles:

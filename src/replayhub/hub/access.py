@@ -1,0 +1,120 @@
+"""Invitations, suspensions and token renewals. docs/security.md states how concurrent changes resolve."""
+
+import asyncio
+
+import msgspec
+
+from replayhub.catalog.settings import Credential, HubMember, Invitation, RenewedToken, SiteAccess
+from replayhub.errors import AuthenticationError, ConflictError, LimitExceededError, NotFoundError
+from replayhub.hub.author import RecordAuthor
+from replayhub.node.base import Node
+from replayhub.transport.messages.access import InviteSite, JoinSite, RenewToken, ReplaceOperatorToken, SetSiteAccess
+from replayhub.transport.messages.base import Empty
+from replayhub.transport.service import Principal
+from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, TokenIndex
+
+MAX_UNEXPIRED_TOKEN_COUNT = 100  # For each node. Monthly renewal needs 13.
+
+
+class AccessRequests:
+    def __init__(self, node: Node, author: RecordAuthor) -> None:
+        self._hub_name = node.name
+        self._settings = node.catalog.settings
+        self._get_wall_time = node.environment.get_wall_time
+        self._author = author
+        self._tokens = TokenIndex(self._settings)
+        self._renewal_lock = asyncio.Lock()
+        self._claimed_hashes: dict[Invitation, str] = {}
+
+    async def handle_invite(self, principal: Principal, request: InviteSite) -> float:
+        existing = self._settings.get(Credential, request.name)
+        if request.is_reissue:
+            self._check_site(request.name)
+        elif existing and (existing.role != "site" or existing.token_hashes):
+            raise ConflictError(
+                f"The name {request.name} is or was in use. Choose another one, or run 'replayhub site reissue'."
+            )
+        self._check_not_revoked(request.name)
+        self._check_unused(request.token_hash)
+        invitation = Invitation(request.token_hash, self._hub_name, self._get_wall_time() + request.lifetime_seconds)
+        epoch = existing.epoch + 1 if existing else 0
+        credential = Credential(name=request.name, role="site", token_hashes=(), epoch=epoch, invitation=invitation)
+        await self._author.publish_settings([credential], principal.name, request.reason)
+        return invitation.expiry_time
+
+    async def handle_join(self, principal: Principal, request: JoinSite) -> list[HubMember]:
+        credential = self._get_credential(principal)
+        invitation = credential.invitation
+        assert invitation is not None
+        if invitation.hub != self._hub_name:
+            raise ConflictError(f"Only {invitation.hub} accepts this join code.")
+        if not credential.token_hashes:
+            self._check_unused(request.token_hash)
+            # Single use: no other hub redeems this invitation, and this one claims it before its first await. The claim
+            # outlasts a failed publication, whose record may still take effect.
+            if self._claimed_hashes.setdefault(invitation, request.token_hash) == request.token_hash:
+                credential = msgspec.structs.replace(
+                    credential, token_hashes=(request.token_hash,), expiry_time=self._get_new_expiry_time()
+                )
+                await self._author.publish_settings([credential], principal.name, "used its join code")
+        if request.token_hash not in credential.token_hashes:
+            raise ConflictError(
+                f"This join code was already used. Ask the operator to run 'replayhub site reissue {principal.name}'."
+            )
+        return self._settings.list_members()
+
+    async def handle_set_access(self, principal: Principal, request: SetSiteAccess) -> Empty:
+        self._check_site(request.name)
+        if request.state != "revoked":
+            self._check_not_revoked(request.name)
+        access = SiteAccess(name=request.name, state=request.state)
+        await self._author.publish_settings([access], principal.name, request.reason)
+        return Empty()
+
+    async def handle_renew(self, principal: Principal, request: RenewToken) -> Empty:
+        async with self._renewal_lock:
+            root_hash = self._get_credential(principal).token_hashes[0]
+            renewals = [item for item in self._settings.get_all(RenewedToken).values() if item.root_hash == root_hash]
+            if any(renewal.token_hash == request.token_hash for renewal in renewals):
+                return Empty()  # A retry.
+            self._check_unused(request.token_hash)
+            if sum(renewal.expiry_time > self._get_wall_time() for renewal in renewals) >= MAX_UNEXPIRED_TOKEN_COUNT:
+                raise LimitExceededError(
+                    f"{principal.name} has {MAX_UNEXPIRED_TOKEN_COUNT} unexpired tokens. Reissue its credential."
+                )
+            renewal = RenewedToken(
+                name=f"{principal.name}/{request.token_hash}",
+                root_hash=root_hash,
+                expiry_time=self._get_new_expiry_time(),
+            )
+            await self._author.publish_settings([renewal], principal.name, "scheduled")
+        return Empty()
+
+    async def handle_replace_operator_token(self, principal: Principal, request: ReplaceOperatorToken) -> Empty:
+        credential = self._get_credential(principal)
+        self._check_unused(request.token_hash)
+        credential = msgspec.structs.replace(credential, token_hashes=(request.token_hash,), epoch=credential.epoch + 1)
+        await self._author.publish_settings([credential], principal.name, request.reason)
+        return Empty()
+
+    def _get_credential(self, principal: Principal) -> Credential:
+        """Look the token up again: a reissue may have taken effect while the request's body was in transit."""
+        if grant := self._tokens.find_grant(principal.token_hash):
+            return grant.credential
+        raise AuthenticationError(f"The credential of {principal.name} was reissued during the request.")
+
+    def _get_new_expiry_time(self) -> float:
+        return self._get_wall_time() + TOKEN_LIFETIME_SECONDS
+
+    def _check_site(self, name: str) -> None:
+        credential = self._settings.get(Credential, name)
+        if credential is None or credential.role != "site":
+            raise NotFoundError(f"There is no site named {name}. 'replayhub site list' shows the names.")
+
+    def _check_not_revoked(self, name: str) -> None:
+        if self._settings.get_access_state(name) == "revoked":
+            raise ConflictError(f"Site {name} was revoked, which is final. Add the hospital under a new name.")
+
+    def _check_unused(self, token_hash: str) -> None:
+        if self._tokens.find_grant(token_hash):
+            raise ConflictError("token_hash belongs to an existing token. Create a new random token.")
