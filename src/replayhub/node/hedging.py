@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import NotFoundError, ReplayHubError, SegmentPrunedError, UnavailableError
+from replayhub.node.links import HubLink
 
 C = TypeVar("C")
 T = TypeVar("T")
@@ -16,6 +17,8 @@ MAX_CONCURRENT_ATTEMPTS = 3
 MIN_HEDGE_DELAY_SECONDS = 0.5
 INITIAL_BYTES_PER_SECOND = 50e6
 SAMPLE_COUNT = 9
+SILENCE_SECONDS = 5.0
+SILENCE_CHECK_INTERVAL_SECONDS = 1.0
 
 
 async def run_hedged(
@@ -76,3 +79,35 @@ class TransferHedger:
 
         delay_seconds = self._delay_factor * (MIN_HEDGE_DELAY_SECONDS + 1.5 * expected_seconds)
         return await run_hedged(run_timed_attempt, candidates, delay_seconds, may_hedge)
+
+    async def run_upload(
+        self,
+        attempt: Callable[[HubLink], Coroutine[Any, Any, None]],
+        list_hubs: Callable[[], list[HubLink]],
+        size: int,
+        may_hedge: Callable[[], bool] = lambda: True,
+    ) -> None:
+        """Like `run_transfer`, but fail once all running attempts wait for silent hubs and a retry has a better one."""
+        untried, active = list_hubs(), list[HubLink]()
+
+        async def run_tracked_attempt(link: HubLink) -> None:
+            untried.remove(link)
+            active.append(link)
+            try:
+                await attempt(link)
+            finally:
+                active.remove(link)
+
+        transfer = asyncio.create_task(self.run_transfer(run_tracked_attempt, untried.copy(), size, may_hedge))
+        try:
+            while not (await asyncio.wait([transfer], timeout=SILENCE_CHECK_INTERVAL_SECONDS))[0]:
+                if active and all(map(_is_silent, active)) and (hubs := set(list_hubs())) and hubs.isdisjoint(untried):
+                    raise UnavailableError(f"Hub {active[0].name} is silent. A retry can use another hub.")
+        except BaseException:
+            await cancel_tasks([transfer])
+            raise
+        transfer.result()
+
+
+def _is_silent(link: HubLink) -> bool:
+    return not link.is_up and get_time() - (link.last_contact_time or 0.0) > SILENCE_SECONDS

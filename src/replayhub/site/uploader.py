@@ -100,7 +100,7 @@ class Uploader:
                 await link.channel.put_segment(upload, chunks)
 
         await self._egress.check_upload(upload, read_chunks)
-        await self._hedger.run_transfer(send_segment, self._list_hubs(upload.id), upload.size)
+        await self._hedger.run_upload(send_segment, lambda: self._list_hubs(upload.id), upload.size)
 
     async def _postpone(self, upload: Upload, error: ReplayHubError) -> None:
         logger.warning("Segment %s is not saved yet, and will be retried: %s", upload.id, error)
