@@ -6,7 +6,15 @@ import numpy as np
 import pytest
 
 import replayhub
-from tests.harness import create_arrays, create_segment, get_sorted_ids, publish_saved, pull_segments, upload_segment
+from tests.harness import (
+    create_arrays,
+    create_segment,
+    get_sorted_ids,
+    publish_saved,
+    pull_segments,
+    upload_segment,
+    wait_until,
+)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
@@ -27,6 +35,26 @@ def test_nothing_is_saved_or_listed_with_one_hub(start_network, fault):
     network.hubs[1].restart()
     receipt.wait(timeout=60)
     assert network.list_holders(receipt.segment_id) == network.hubs[:2]
+
+
+def test_upload_stops_waiting_for_a_silent_hub_once_another_returns(start_network):
+    network = start_network(3, 1, use_proxy=True)
+    hub, returning_hub, silent_hub = network.hubs
+    channel, segment = network.create_site_channel(network.sites[0], hub), create_segment(4_000_000)
+    wait_until(lambda: all(link.is_up for link in hub.get_status().links))
+    network.partition_nodes([returning_hub])
+    network.throttle_links([hub], [silent_hub], 100_000)
+
+    with ThreadPoolExecutor(1) as executor:
+        upload = executor.submit(upload_segment, channel, segment)
+        wait_until(silent_hub.list_temporary_files)
+        silent_hub.pause()
+        wait_until(lambda: not any(link.is_up for link in hub.get_status().links))
+        network.heal_links()
+        with pytest.raises(replayhub.UnavailableError, match="is silent"):
+            upload.result()
+
+    assert upload_segment(channel, segment) == "saved"
 
 
 def test_outbox_survives_sigkill(start_network):
