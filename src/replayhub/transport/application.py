@@ -25,6 +25,7 @@ from replayhub.errors import (
 )
 from replayhub.names import validate_segment_id
 from replayhub.store.volume import Chunk
+from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, decode_body
 from replayhub.transport.messages.base import (
     JSON_TYPE,
     MSGPACK_TYPE,
@@ -212,33 +213,37 @@ class Application:
 
     async def _receive_segment(self, exchange: Exchange, segment_id: str) -> None:
         principal = self._service.authenticate(exchange.get_token())
-        if exchange.content_length is None:
-            raise InvalidRequestError("An upload needs a Content-Length header.")
+        try:
+            size, chunks = decode_body(exchange.scope.headers.get, exchange.read_chunks())
+        except ValueError as error:
+            raise InvalidRequestError(f"Invalid upload: {error}.") from error
         fields = dict(urllib.parse.parse_qsl(exchange.scope.query_string)) | {
             "id": segment_id,
-            "size": exchange.content_length,
+            "size": size,
             "is_replica": exchange.scope.path.startswith(REPLICAS_PATH),
         }
         try:
             upload = msgspec.convert(fields, Upload)
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"Invalid query parameter: {error}.") from error
-        exchange.send_message(await self._service.put_segment(principal, upload, exchange.read_chunks()))
+        exchange.send_message(await self._service.put_segment(principal, upload, chunks))
 
     async def _send_segment(self, exchange: Exchange, segment_id: str) -> None:
         token = exchange.get_token()
         async with self._service.open_segment(self._service.authenticate(token), segment_id) as source:
             byte_range = parse_range(exchange.scope.headers.get("range"), source.size)
             start, stop = byte_range or (0, source.size)
-            headers = [
+            # A node asks for zstd alone when its link is slow. A range would refer to the encoded bytes.
+            is_link_slow = exchange.scope.headers.get("accept-encoding") == ZSTD_ENCODING and not byte_range
+            headers, chunks = await ENCODER.encode_body(source.read_chunks(start, stop), stop - start, is_link_slow)
+            headers += [
                 ("content-type", "application/octet-stream"),
-                ("content-length", str(stop - start)),
                 ("accept-ranges", "bytes"),
                 ("cache-control", "no-store"),
             ]
             if byte_range:
                 headers.append(("content-range", f"bytes {start}-{stop - 1}/{source.size}"))
             exchange.start_stream(206 if byte_range else 200, headers)
-            async for chunk in source.read_chunks(start, stop):
+            async for chunk in chunks:
                 self._service.authenticate(token)  # A revocation also ends transfers that are in progress.
                 await exchange.send_chunk(chunk)

@@ -17,6 +17,7 @@ from pyreqwest.response import Response
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import UnreachableError
 from replayhub.store.volume import Chunk
+from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, LinkMeter, decode_body
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     SEGMENTS_PATH,
@@ -48,6 +49,7 @@ def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
         builder.runtime_multithreaded(True)
         .https_only(True)
         .http1_only()
+        .zstd(False)
         .follow_redirects(False)
         .connect_timeout(CONNECT_TIMEOUT)
         .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
@@ -102,6 +104,8 @@ class HttpsChannel:
         self._client = client
         self._url = url
         self._token = token
+        self._upload_meter = LinkMeter()
+        self._download_meter = LinkMeter()
 
     async def call(self, request: Request[R], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS) -> R:
         builder = self._build_request("POST", get_request_path(type(request)))
@@ -113,15 +117,17 @@ class HttpsChannel:
             return cast("R", decode_response(self._url, response.status, body, response_type))
 
     async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult:
-        builder = self._build_request("PUT", upload.get_path()).header("content-length", str(upload.size))
-        with _translate_client_errors(self._url):
+        headers, chunks = await ENCODER.encode_body(chunks, upload.size, self._upload_meter.is_slow)
+        builder = self._build_request("PUT", upload.get_path()).headers(headers)
+        with self._upload_meter.measure_transfer() as transfer, _translate_client_errors(self._url):
+            transfer.decoded_length = upload.size
             async with (
                 asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS) as inactivity,
-                contextlib.aclosing(_RequestBody(chunks, inactivity)) as request_body,
+                contextlib.aclosing(_RequestBody(transfer.count_chunks(chunks), inactivity)) as request_body,
             ):
                 response = await builder.body_stream(request_body).build().send()
                 body = await response.bytes()
-        return cast("UploadResult", decode_response(self._url, response.status, body, UploadResult))
+            return cast("UploadResult", decode_response(self._url, response.status, body, UploadResult))
 
     @contextlib.asynccontextmanager
     async def get_segment(self, segment_id: str, offset: int = 0) -> AsyncIterator[Download]:
@@ -129,13 +135,18 @@ class HttpsChannel:
         builder = builder.streamed_read_buffer_limit(DOWNLOAD_CHUNK_BYTES)
         if offset:
             builder = builder.header("range", f"bytes={offset}-")
-        async with self._open_response(builder, INACTIVITY_TIMEOUT_SECONDS) as response:
-            chunks = self._read_chunks(response, DOWNLOAD_CHUNK_BYTES, INACTIVITY_TIMEOUT_SECONDS)
-            if response.status != (206 if offset else 200):
-                raise decode_error(self._url, response.status, await anext(chunks, b""))
-            if (content_length := response.get_header("content-length")) is None:
-                raise UnreachableError(f"A proxy removed the Content-Length header from a response of {self._url}.")
-            yield Download(offset + int(content_length), chunks)
+        elif self._download_meter.is_slow:
+            builder = builder.header("accept-encoding", ZSTD_ENCODING)
+        with self._download_meter.measure_transfer() as transfer:
+            async with self._open_response(builder, INACTIVITY_TIMEOUT_SECONDS) as response:
+                chunks = self._read_chunks(response, DOWNLOAD_CHUNK_BYTES, INACTIVITY_TIMEOUT_SECONDS)
+                if response.status != (206 if offset else 200):
+                    raise decode_error(self._url, response.status, await anext(chunks, b""))
+                try:
+                    transfer.decoded_length, chunks = decode_body(response.get_header, transfer.count_chunks(chunks))
+                except ValueError as error:
+                    raise UnreachableError(f"A proxy altered a response of {self._url}: {error}.") from error
+                yield Download(offset + transfer.decoded_length, chunks)
 
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):
