@@ -22,7 +22,7 @@ from pyreqwest.client import Client
 from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.catalog.settings import HubMember
 from replayhub.concurrency import repeat_forever, run_in_thread
-from replayhub.config_files import load_toml, read_text
+from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, SiteConfig, parse_address
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.errors import ConfigurationError
@@ -96,7 +96,12 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
 
 
 def _drop_unset(**options: object) -> dict[str, Any]:
-    return {key: value for key, value in options.items() if value is not None}
+    """Also convert `Size`, `Duration` and `Rate` to plain numbers, which messages can encode."""
+    return {
+        key: value.real if isinstance(value, Size | Duration | Rate) else value
+        for key, value in options.items()
+        if value is not None
+    }
 
 
 class _NodeProcess:
