@@ -12,6 +12,7 @@ _COMMAND_MODULES = {
     "agent": "agent",
     "demo": "demo",
     "experiment": "experiment",
+    "doctor": "doctor",
     "hub": "hub",
     "init": "init",
     "list": "listing",

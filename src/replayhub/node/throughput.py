@@ -21,7 +21,8 @@ _SCHEMA = """
 CREATE TABLE IF NOT EXISTS hourly_output (hour INTEGER PRIMARY KEY, first_time REAL NOT NULL, size INTEGER NOT NULL);
 """
 _UPSERT = """
-INSERT INTO hourly_output VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET first_time = min(first_time, ?2), size = size + ?3
+INSERT INTO hourly_output VALUES (?1, ?2, ?3)
+ON CONFLICT DO UPDATE SET first_time = min(first_time, ?2), size = size + ?3
 """
 
 

@@ -1,0 +1,129 @@
+"""The checks of `replayhub doctor`. Each finding that needs attention names its remedy."""
+
+import time
+from collections.abc import Iterator
+from typing import Literal
+
+import msgspec
+
+from replayhub.client.fan_out import run_for_each
+from replayhub.client.health import SLOW_LINK_REMEDY, collect_status, describe_link
+from replayhub.client.network import NetworkClient, describe_state
+from replayhub.errors import ReplayHubError
+from replayhub.transport.blocking import BlockingChannel
+from replayhub.transport.kit import Kit
+from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, SiteStatus
+from replayhub.transport.messages.sync import Ping
+from replayhub.units import format_age, format_count, format_duration, format_size
+
+DAY_SECONDS = 86_400
+EXPIRY_WARNING_SECONDS = 14 * DAY_SECONDS
+DISK_WARNING_SECONDS = 14 * DAY_SECONDS
+MIN_FREE_BYTES = 500 * 10**6
+
+Level = Literal["ok", "warning", "error"]
+
+# A node reports why a link is down as text. The first entry with a keyword in that text gives the check and remedy.
+_CAUSES = [
+    (
+        ("certificate", "issuer"),
+        "trust",
+        "Check the clock, and that the files are of this network. Behind a TLS-inspecting proxy, set ca_bundle.",
+    ),
+    (
+        ("proxy", "tunnel"),
+        "proxy",
+        "Check the address and password in proxy_url or HTTPS_PROXY, and that the proxy allows CONNECT to this port.",
+    ),
+    (("token", "suspended", "revoked", "expired"), "credential", "Ask the operator for valid credentials."),
+    (("",), "reachability", "Check that the node runs, its name resolves, and any firewall or proxy allows its port."),
+]
+
+
+class Finding(msgspec.Struct):
+    level: Level
+    check: str
+    subject: str
+    detail: str
+    remedy: str | None = None
+
+    def __post_init__(self) -> None:
+        if self.level == "ok":
+            self.remedy = None
+
+
+def diagnose_network(kit: Kit, timeout_seconds: float) -> Iterator[Finding]:
+    try:
+        status = collect_status(NetworkClient(kit, timeout_seconds, timeout_seconds))
+    except ReplayHubError as first_error:
+        _, errors = run_for_each(
+            kit.urls, lambda name: BlockingChannel(kit, kit.urls[name]).call(Ping()), timeout_seconds
+        )
+        for name, error in (errors or {"kit": first_error}).items():
+            yield explain_failure("error", name, str(error))
+        return
+    if kit.role == "operator":  # An agent reaches hubs through its site, whose links are checked below.
+        yield from (explain_failure("error", name, error) for name, error in status.unreachable_hubs.items())
+        for hub in status.hubs:
+            yield from _check_node(hub)
+    sites = {site.name: site for site in status.sites}
+    for name, report_time in status.site_report_times.items():
+        if report_time is None or status.time - report_time > MAX_REPORT_AGE_SECONDS:
+            detail = f"Its last report: {format_age(report_time, status.time)}."
+            yield Finding("warning", "reachability", name, detail, "Have the site run 'replayhub doctor'.")
+        else:
+            yield from _check_node(sites[name])
+            yield from _check_site(sites[name])
+
+
+def explain_failure(level: Level, subject: str, error: str) -> Finding:
+    check, remedy = next(cause[1:] for cause in _CAUSES if any(keyword in error.lower() for keyword in cause[0]))
+    return Finding(level, check, subject, error, remedy)
+
+
+def _check_node(node: HubStatus | SiteStatus) -> Iterator[Finding]:
+    level: Level = "warning" if node.state in {"starting", "recovering"} else "ok"
+    remedy = "Start the hubs that it waits for, or remove a lost one with 'replayhub hub remove --dead'."
+    yield Finding(level, "state", node.name, describe_state(node), remedy)
+    if reached_names := [link.name for link in node.links if link.is_up]:
+        yield Finding("ok", "reachability", node.name, f"It reaches and trusts {', '.join(reached_names)}.")
+    for link in node.links:
+        if not link.is_up:
+            level = "warning" if reached_names else "error"
+            yield explain_failure(level, f"{node.name} to {link.name}", link.error or "No response yet.")
+    if node.credential_expiry_time is not None:
+        yield _check_expiry(node.name, node.credential_expiry_time - time.time())
+    yield _check_disk(node)
+
+
+def _check_expiry(name: str, remaining_seconds: float) -> Finding:
+    remedy = "Renewal is overdue: check the node's clock and log."
+    if remaining_seconds <= 0:
+        return Finding("error", "credential", name, f"It expired {format_duration(-remaining_seconds)} ago.", remedy)
+    level: Level = "warning" if remaining_seconds < EXPIRY_WARNING_SECONDS else "ok"
+    return Finding(level, "credential", name, f"It expires in {format_duration(remaining_seconds)}.", remedy)
+
+
+def _check_disk(node: HubStatus | SiteStatus) -> Finding:
+    detail = f"{format_size(node.free_bytes)} free."
+    if isinstance(node, HubStatus):
+        seconds, remedy = node.estimate_seconds_until_full(), "Add disk space or a hub, set storage_cap, or prune."
+        is_low = seconds is not None and seconds < DISK_WARNING_SECONDS
+        detail += "" if seconds is None else f" Full in {format_duration(seconds)} at the present output."
+    else:
+        remedy = "Add disk space, or lower outbox_size."
+        is_low = (node.outbox_capacity_bytes or 0) > node.free_bytes + node.cache_bytes + node.outbox_bytes
+        detail += " The disk would fill before the outbox does." if is_low else ""
+    level: Level = "error" if node.free_bytes < MIN_FREE_BYTES else "warning" if is_low else "ok"
+    return Finding(level, "disk", node.name, detail, remedy)
+
+
+def _check_site(site: SiteStatus) -> Iterator[Finding]:
+    yield Finding(
+        "error" if site.is_link_too_slow else "ok", "bandwidth", site.name, describe_link(site), SLOW_LINK_REMEDY
+    )
+    if site.held_count:
+        detail = f"A schema holds back {format_count(site.held_count, 'segment')}."
+        yield Finding(
+            "warning", "outbox", site.name, detail, "Change the schema, or run 'replayhub outbox discard --held'."
+        )
