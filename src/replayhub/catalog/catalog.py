@@ -13,6 +13,7 @@ from replayhub.catalog import rows
 from replayhub.catalog.database import Database, Transaction
 from replayhub.catalog.records import Add, Dot, Kind, Run, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import Setting
+from replayhub.catalog.validation import validate_run
 from replayhub.catalog.view import CatalogView, Totals
 
 
@@ -28,11 +29,14 @@ class Catalog(CatalogView):
     async def append(self, stream: int, records: Sequence[msgspec.Struct]) -> Dot:
         """Store new records of this hub's `stream` as pending, and return the dot of the last one."""
 
+        bodies = list(map(msgspec.msgpack.encode, records))
+        validate_run(Run(stream, 1, list(bodies)))  # Peers would refuse it, and so everything after it.
+
         def append_records(transaction: Transaction) -> Dot:
             stored_head, effective_head = self._open_stream(transaction, stream)
             head = stored_head + len(records)
             positions = self.get_positions(stream, stored_head + 1, head)
-            rows.write_bodies(transaction, dict(zip(positions, map(msgspec.msgpack.encode, records), strict=True)))
+            rows.write_bodies(transaction, dict(zip(positions, bodies, strict=True)))
             self._write_heads(transaction, stream, head, effective_head)
             return Dot(stream, head)
 
@@ -77,6 +81,8 @@ class Catalog(CatalogView):
                     self._apply(transaction, get_kind(run.stream), dict(zip(positions, bodies, strict=True)))
                     self._write_heads(transaction, run.stream, max(stored_head, head), head)
 
+        for run in runs:
+            validate_run(run)
         if runs:
             await self.database.write(merge_runs)
 

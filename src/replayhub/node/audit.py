@@ -16,6 +16,7 @@ from blake3 import blake3
 from replayhub.catalog import rows
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Dot, Kind, decode_add, decode_prune, get_kind
+from replayhub.catalog.validation import validate_body
 from replayhub.catalog.vectors import covers
 from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.node.links import HubLink, HubLinks, call_each
@@ -108,7 +109,7 @@ class CatalogAuditor:
                 return
             if not all(map(catalog.is_in_effect, dots)):
                 catalog.database.report_damage("a pending record, which no other hub is known to hold, is damaged")
-            for response in (await call_each([link], GetRecords(dots))).values():
+            for response in await _fetch_records([link], dots):
                 # R9: a gap replaces an add only once this node holds the prunes that explain it.
                 accepts_gaps = covers(catalog.vector.heads, response.prune_heads)
                 await catalog.restore(
@@ -132,7 +133,7 @@ class CatalogAuditor:
         while level:
             request = GetRangeHashes(stream, level)
             remote_hashes = (await call_each([link], request)).get(link.name)
-            if remote_hashes is None:
+            if remote_hashes is None or len(remote_hashes) != len(level):
                 return []
             pairs = zip(level, compute_range_hashes(self._catalog, request), remote_hashes, strict=True)
             differing = [span for span, local_hash, remote_hash in pairs if local_hash != remote_hash]
@@ -149,7 +150,7 @@ class CatalogAuditor:
         if not dots:
             return 0
         votes: dict[int, Counter[bytes]] = {}
-        for response in (await call_each(self._links.list_reachable(), GetRecords(dots))).values():
+        for response in await _fetch_records(self._links.list_reachable(), dots):
             for dot, body in response.bodies:
                 if body:
                     votes.setdefault(self._catalog.get_position(dot), Counter())[body] += 1
@@ -165,6 +166,22 @@ class CatalogAuditor:
                 repairs[position] = body
         await self._catalog.restore(repairs)
         return len(repairs)
+
+
+async def _fetch_records(links: list[HubLink], dots: list[Dot]) -> list[RecordsResponse]:
+    """Return the responses that hold only requested, well-formed records."""
+    responses = []
+    for hub_name, response in (await call_each(links, GetRecords(dots))).items():
+        try:
+            if not Counter(dot for dot, _ in response.bodies) <= Counter(dots):
+                raise InvalidRequestError("It sent records that were not requested.")
+            for dot, body in response.bodies:
+                validate_body(get_kind(dot.stream), body)
+        except InvalidRequestError as error:
+            logger.warning("Ignoring the records from hub %s: %s", hub_name, error)
+        else:
+            responses.append(response)
+    return responses
 
 
 def _split_range(first: int, last: int) -> list[Range]:

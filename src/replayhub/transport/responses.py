@@ -11,7 +11,7 @@ from replayhub.transport.messages.base import ErrorResponse
 def decode_error(url: str, status: int, body: Any) -> ReplayHubError:
     try:
         return msgspec.msgpack.decode(body, type=ErrorResponse).create_exception()
-    except msgspec.DecodeError:
+    except (ValueError, RecursionError):
         return UnreachableError(f"{url}, or a proxy in front of it, answered with HTTP status {status}.")
 
 
@@ -21,5 +21,5 @@ def decode_response(url: str, status: int, body: Any, response_type: Any) -> Any
         raise decode_error(url, status, body)
     try:
         return msgspec.msgpack.decode(body, type=response_type)
-    except msgspec.DecodeError as error:
+    except (ValueError, RecursionError) as error:
         raise UnreachableError(f"{url}, or a proxy in front of it, sent an invalid response: {error}.") from error

@@ -1,0 +1,72 @@
+"""Checks records from other nodes before they are stored. A stored record is permanent, and is relayed to everyone."""
+
+from typing import Annotated, get_args
+
+import msgspec
+
+from replayhub.catalog.records import ID_BYTES, MAX_IDS_PER_PRUNE, MAX_SEQUENCE, Add, Kind, Prune, Run, get_kind
+from replayhub.catalog.settings import AnySetting
+from replayhub.errors import InvalidRequestError
+from replayhub.names import Name
+from replayhub.segment.header import MAX_SEGMENT_BYTES
+
+MAX_RECORD_BYTES = 256 * 1024
+
+_Size = Annotated[int, msgspec.Meta(ge=1, le=MAX_SEGMENT_BYTES)]
+_Time = Annotated[float, msgspec.Meta(ge=-1e10, le=1e11)]  # Any clock's reading that is a printable date.
+
+
+class _ValidAdd(Add, frozen=True):
+    digest: Annotated[bytes, msgspec.Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
+    task: Name
+    size: _Size
+    row_count: _Size
+    site: Name
+    agent: Name
+    time: _Time
+
+
+class _ValidPrune(Prune, frozen=True):
+    packed_ids: Annotated[bytes, msgspec.Meta(min_length=ID_BYTES, max_length=MAX_IDS_PER_PRUNE * ID_BYTES)]
+    time: _Time
+
+    def __post_init__(self) -> None:
+        if len(self.packed_ids) % ID_BYTES:
+            raise ValueError(f"packed_ids is not a multiple of {ID_BYTES} bytes")
+
+
+class _SettingEnvelope(msgspec.Struct):
+    type: str
+    name: str
+
+
+_SETTING_TYPE_NAMES = {setting_type.__name__ for setting_type in get_args(AnySetting)}
+_decode_add = msgspec.msgpack.Decoder(_ValidAdd).decode
+_decode_prune = msgspec.msgpack.Decoder(_ValidPrune).decode
+
+
+def validate_run(run: Run) -> None:
+    if not 1 <= run.first_sequence <= MAX_SEQUENCE + 1 - len(run.bodies):
+        raise InvalidRequestError(f"Malformed run in stream {run.stream}: its sequences exceed 1 to {MAX_SEQUENCE}.")
+    kind = get_kind(run.stream)
+    for body in run.bodies:
+        validate_body(kind, body)
+
+
+def validate_body(kind: int, body: bytes | None) -> None:
+    try:
+        if body is None:
+            if kind != Kind.ADD:
+                raise ValueError("only an add can be a gap")
+        elif len(body) > MAX_RECORD_BYTES:
+            raise ValueError(f"it exceeds {MAX_RECORD_BYTES} bytes")
+        elif kind == Kind.ADD:
+            _decode_add(body)
+        elif kind == Kind.PRUNE:
+            _decode_prune(body)
+        elif kind != Kind.SETTING:
+            raise ValueError("the kind is unknown")
+        elif msgspec.convert(msgspec.msgpack.decode(body), _SettingEnvelope).type in _SETTING_TYPE_NAMES:
+            msgspec.msgpack.decode(body, type=AnySetting)  # Other types are from a newer release.
+    except (ValueError, TypeError, OverflowError, RecursionError) as error:
+        raise InvalidRequestError(f"Malformed catalog record of kind {kind}: {error}.") from error
