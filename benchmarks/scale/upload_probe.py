@@ -29,7 +29,9 @@ def save_segment(channel: BlockingChannel, segment: EncodedSegment) -> str:
     return segment.id
 
 
-def _upload_until_stopped(site: BlockingChannel, operator: BlockingChannel, connection: Connection) -> None:
+def _upload_until_stopped(
+    site: BlockingChannel, operator: BlockingChannel, pause_seconds: float, connection: Connection
+) -> None:
     payloads = {
         name: np.random.default_rng().integers(256, size=size, dtype="u1") for name, size in UPLOAD_SIZES.items()
     }
@@ -40,7 +42,7 @@ def _upload_until_stopped(site: BlockingChannel, operator: BlockingChannel, conn
         for name, payload in payloads.items():
             payload[:16] = np.frombuffer(os.urandom(16), "u1")
             segment = encode_segment({"payload": payload}, "probe")
-            time.sleep(PAUSE_SECONDS)
+            time.sleep(pause_seconds)
             start_time = time.monotonic()
             segment_ids.append(save_segment(site, segment))
             latencies[name].append(time.monotonic() - start_time)
@@ -51,11 +53,11 @@ def _upload_until_stopped(site: BlockingChannel, operator: BlockingChannel, conn
 
 
 @contextlib.contextmanager
-def probe_uploads(site: LocalNode, hub: LocalNode) -> Iterator[Latencies]:
+def probe_uploads(site: LocalNode, hub: LocalNode, pause_seconds: float = PAUSE_SECONDS) -> Iterator[Latencies]:
     """Upload and prune segments, one at a time. The result is filled on exit. A failed upload voids the run."""
     context = multiprocessing.get_context("spawn")
     connection, child_connection = context.Pipe()
-    arguments = create_site_channel(site, hub), hub.create_channel(), child_connection
+    arguments = create_site_channel(site, hub), hub.create_channel(), pause_seconds, child_connection
     process = context.Process(target=_upload_until_stopped, args=arguments, daemon=True)
     process.start()
     child_connection.close()
@@ -71,8 +73,10 @@ def probe_uploads(site: LocalNode, hub: LocalNode) -> Iterator[Latencies]:
         process.join()
 
 
-def probe_idle_uploads(site: LocalNode, hub: LocalNode, duration_seconds: float) -> Latencies:
-    with probe_uploads(site, hub) as latencies:
+def probe_idle_uploads(
+    site: LocalNode, hub: LocalNode, duration_seconds: float, pause_seconds: float = PAUSE_SECONDS
+) -> Latencies:
+    with probe_uploads(site, hub, pause_seconds) as latencies:
         time.sleep(duration_seconds)
     return latencies
 
