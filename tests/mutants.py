@@ -102,8 +102,8 @@ MUTANTS = {
     "R13": Mutant(
         "A leaving hub does not wait for its replicas to move",
         "hub/membership.py",
-        "self._replicas.index.list_groups()",
-        "[]",
+        "self._replicas.is_empty",
+        "True",
     ),
     "R14": Mutant(
         "A batch is handed over before it is durable",

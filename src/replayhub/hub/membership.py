@@ -68,7 +68,7 @@ class Membership:
 
     def is_drained(self) -> bool:
         """R13: a sealed hub holds no replica and takes no record, so it may go once two members hold its records."""
-        if not self._node.follower.is_sealed or not self._is_seal_durable() or self._replicas.index.list_groups():
+        if not self._node.follower.is_sealed or not self._is_seal_durable():
             return False
         active_names, stored_heads = self._list_active_names(), self._sync.get_stored_heads()
         holders = [link for link in self._node.links if link.heads and covers(link.heads, stored_heads)]
@@ -79,7 +79,7 @@ class Membership:
         node = self._node
         if node.disk.is_recovering:
             node.follower.is_sealed = False
-        elif not self._replicas.is_active and not self._replicas.index.list_groups() and not self._is_seal_durable():
+        elif not self._replicas.is_active and self._replicas.is_empty and not self._is_seal_durable():
             node.follower.is_sealed = True  # First, so that no merge commits after the seal.
             await node.database.set_value("sealed_generation", node.disk.generation)
         for link in list(node.links):

@@ -47,6 +47,11 @@ class ReplicaStore:
         expected_bytes = min(self._last_requested_bytes, TYPICAL_SEGMENT_BYTES) if is_recent else 1
         return self.is_active and self._get_spare_bytes() >= expected_bytes
 
+    @property
+    def is_empty(self) -> bool:
+        """Whether this hub holds no replica and is receiving none."""
+        return not self.index.list_groups() and not self._reserved_bytes
+
     def get_bytes_under_cap(self) -> int | None:
         """Return what replicas leave of `storage_cap`. The cache may use it until a replica needs it."""
         if self._storage_cap is None:
