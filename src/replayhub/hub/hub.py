@@ -36,9 +36,12 @@ from replayhub.node.schemas import enforce_schema
 from replayhub.node.throughput import OutputMeter
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
+from replayhub.transport.chunk_scheduler import ChunkScheduler
 from replayhub.transport.messages import access, admin, replication, safety, status, sync
 from replayhub.transport.messages.base import Request, Upload, UploadResult
 from replayhub.transport.service import Principal, Route, SegmentSource
+
+CONGESTED_DOWNLOAD_COUNT = 32  # More than the prefetching of a hub's own sites keeps in progress.
 
 HUBS: tuple[Role, ...] = ("hub",)
 SITES: tuple[Role, ...] = ("site",)
@@ -87,7 +90,8 @@ class Hub(Node):
         self.upload_pool = create_pool("uploads", slot_count=48, client_slot_count=16)
         self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)
         self.peer_download_pool = create_pool("transfers to hubs", slot_count=32, client_slot_count=16)
-        self.download_pool = create_pool("downloads", slot_count=96, client_slot_count=8)
+        self.download_pool = create_pool("downloads", slot_count=96, client_slot_count=8, has_client_reservations=True)
+        self.scheduler = ChunkScheduler(lambda: self.download_pool.active_count >= CONGESTED_DOWNLOAD_COUNT)
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
@@ -132,6 +136,7 @@ class Hub(Node):
         return [
             self.links.run_for_each(self.sync.maintain_link),
             self.readiness.complete_startup(),
+            self.scheduler.grant_turns(),
             repeat_forever(self.readiness.complete_recovery),
             repeat_forever(self.replicas.delete_pruned),
             repeat_forever(self.scrubber.advance_pass),
@@ -178,14 +183,16 @@ class Hub(Node):
         if upload.is_replica:
             principal.require_role("hub")
             async with self.second_copy_pool.admit(principal.name):
-                return await self.uploads.store_second_copy(upload, chunks)
+                with self.scheduler.prioritize_upload():
+                    return await self.uploads.store_second_copy(upload, chunks)
         principal.require_role("site")
         self.check_ready()
         async with (
             self.upload_pool.admit(principal.name),
             contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
         ):
-            return await self.uploads.save_segment(msgspec.structs.replace(upload, site=principal.name), chunks)
+            with self.scheduler.prioritize_upload():
+                return await self.uploads.save_segment(msgspec.structs.replace(upload, site=principal.name), chunks)
 
     @contextlib.asynccontextmanager
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
@@ -196,7 +203,7 @@ class Hub(Node):
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
         async with pool.admit(principal.name), self.open_segment_file(segment_id, may_fetch=not is_peer) as source:
-            yield source
+            yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
 
     async def _handle_get_status(self, principal: Principal, _request: status.GetStatus) -> status.HubStatus:
         groups = self.replicas.index.list_groups()

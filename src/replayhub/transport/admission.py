@@ -12,7 +12,11 @@ RETRY_AFTER_SECONDS = (0.2, 1.0)
 
 
 class AdmissionPool:
-    """Bounds concurrent work. A free slot goes to the waiting client that holds the fewest."""
+    """Bounds concurrent work. A free slot goes to the waiting client that holds the fewest.
+
+    With `has_client_reservations`, a client's first slot is always granted, so stalled clients cannot exclude another.
+    The bound is then `slot_count` plus the number of clients, each of which needs a credential.
+    """
 
     def __init__(
         self,
@@ -23,6 +27,7 @@ class AdmissionPool:
         client_slot_count: int,
         client_queue_length: int = 16,
         queue_timeout_seconds: float = 2.0,
+        has_client_reservations: bool = False,
     ) -> None:
         self.name = name
         self.refused_count = 0
@@ -31,6 +36,7 @@ class AdmissionPool:
         self._client_slot_count = client_slot_count
         self._client_queue_length = client_queue_length
         self._queue_timeout_seconds = queue_timeout_seconds
+        self._has_client_reservations = has_client_reservations
         self._active_counts: Counter[str] = Counter()
         self._queues: dict[str, deque[asyncio.Event]] = {}
 
@@ -60,9 +66,11 @@ class AdmissionPool:
             self._grant_slots()
 
     def _grant_slots(self) -> None:
-        while self._queues and self.active_count < self._slot_count:
+        while self._queues:
             client = min(self._queues, key=self._active_counts.__getitem__)
-            if self._active_counts[client] >= self._client_slot_count:
+            is_reserved = self._has_client_reservations and not self._active_counts[client]
+            is_full = self.active_count >= self._slot_count or self._active_counts[client] >= self._client_slot_count
+            if is_full and not is_reserved:
                 return
             granted = self._queues[client][0]
             self._dequeue(client, granted)
