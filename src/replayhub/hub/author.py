@@ -1,5 +1,6 @@
 """Creates this hub's catalog records."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -7,12 +8,14 @@ import msgspec
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE, ORIGIN_BITS, Add, Dot, Kind, Prune, create_stream_id, pack_ids
 from replayhub.catalog.settings import Setting
+from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
 from replayhub.node.environment import Environment
 from replayhub.segment.header import SegmentHeader
 from replayhub.transport.messages.base import Upload
 
 CONFIRMATION_TIMEOUT_SECONDS = 8.0
+MAX_PRUNE_PAUSE_SECONDS = 0.1
 
 
 class RecordAuthor:
@@ -33,13 +36,16 @@ class RecordAuthor:
             self._catalog.check_not_pruned(upload.id)
 
     async def publish_prunes(self, segment_ids: Sequence[str], actor: str, reason: str) -> Dot | None:
-        """Prune the IDs that are not pruned yet, one record at a time so that uploads can commit in between."""
-        dot = None
+        """Prune the IDs that are not pruned yet, with pauses between records so that uploads can commit."""
+        dot, busy_seconds = None, 0.0
         for start in range(0, len(segment_ids), MAX_IDS_PER_PRUNE):
+            await asyncio.sleep(min(busy_seconds, MAX_PRUNE_PAUSE_SECONDS))
+            start_time = get_time()
             batch = set(segment_ids[start : start + MAX_IDS_PER_PRUNE])
             if new_ids := sorted(batch - self._catalog.look_up(batch).prunes.keys()):
                 prune = Prune(pack_ids(new_ids), actor, reason, self._get_wall_time())
                 dot = await self._publish_records(Kind.PRUNE, [prune])
+            busy_seconds = get_time() - start_time
         return dot
 
     async def publish_settings(self, settings: Sequence[Setting], actor: str, reason: str) -> None:

@@ -14,7 +14,7 @@ from replayhub.hub.site_reports import SiteReports
 from replayhub.node.base import Node
 
 CHECK_INTERVAL_SECONDS = 0.1
-EFFICIENT_PRUNE_SIZE = 64  # Waiting for this many IDs keeps the fixed cost of a prune record small for each of them.
+EFFICIENT_PRUNE_SIZE = 256  # A record of this many IDs spans several database pages, so little of them is wasted.
 
 
 def select_victims(
