@@ -56,7 +56,7 @@ class CatalogRequests:
         return CheckPage(record_count, fault_count, f"{start.stream}:{start.sequence + record_count}")
 
     async def handle_get_range_hashes(self, _principal: Principal, request: GetRangeHashes) -> list[bytes]:
-        return audit.compute_range_hashes(self._catalog, request)
+        return await audit.compute_range_hashes(self._catalog, request)
 
     async def handle_get_records(self, _principal: Principal, request: GetRecords) -> RecordsResponse:
         return audit.read_records(self._catalog, request)

@@ -9,13 +9,14 @@ import asyncio
 import logging
 import random
 from collections import Counter
+from collections.abc import AsyncIterator
 
 import msgspec
 from blake3 import blake3
 
 from replayhub.catalog import rows
 from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.records import Dot, Kind, decode_add, decode_prune, get_kind
+from replayhub.catalog.records import MAX_IDS_PER_PRUNE, Dot, Kind, decode_add, decode_prune, get_kind
 from replayhub.catalog.validation import validate_body
 from replayhub.catalog.vectors import covers
 from replayhub.errors import InvalidRequestError, UnavailableError
@@ -24,11 +25,13 @@ from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, Record
 
 logger = logging.getLogger(__name__)
 
-PAGE_RECORD_COUNT = 1024
-PRUNE_PAGE_RECORD_COUNT = 8  # A prune record holds hundreds of IDs.
+PAGE_ID_COUNT = 8192  # The unit of comparison and repair. It is large, so that a pass needs few requests.
+SLICE_ID_COUNT = 512  # The unit of work on the event loop. It is small, so that requests are not delayed.
+SLICE_INTERVAL_SECONDS = 0.002
 FAN_OUT = 32
 REPAIR_BATCH_SIZE = 256
-PAGE_INTERVAL_SECONDS = 0.25
+MIN_PAGE_INTERVAL_SECONDS = 0.25
+FULL_PAGE_INTERVAL_SECONDS = 20.0
 PASS_INTERVAL_SECONDS = 3600.0
 FIRST_PASS_DELAY_SECONDS = 5.0
 
@@ -36,16 +39,32 @@ Range = tuple[int, int]
 """The first and the last sequence."""
 
 
-def compute_range_hashes(catalog: Catalog, request: GetRangeHashes) -> list[bytes]:
-    if sum(max(1, last - first + 1) for first, last in request.ranges) > PAGE_RECORD_COUNT:
-        raise InvalidRequestError(f"The ranges of one request may cover at most {PAGE_RECORD_COUNT} records.")
+def _count_records(stream: int, id_count: int) -> int:
+    """Return how many records of `stream` hold at most `id_count` IDs."""
+    return id_count // MAX_IDS_PER_PRUNE if get_kind(stream) == Kind.PRUNE else id_count
+
+
+async def _iterate_slices(catalog: Catalog, stream: int, first: int, last: int) -> AsyncIterator[range]:
+    """Yield the positions of a sequence range, and leave the event loop to other tasks after each full slice."""
+    positions, slice_size = catalog.get_positions(stream, first, last), _count_records(stream, SLICE_ID_COUNT)
+    for start in range(0, len(positions), slice_size):
+        yield positions[start : start + slice_size]
+        await asyncio.sleep(SLICE_INTERVAL_SECONDS if start + slice_size <= len(positions) else 0)
+
+
+async def compute_range_hashes(catalog: Catalog, request: GetRangeHashes) -> list[bytes]:
+    page_size = _count_records(request.stream, PAGE_ID_COUNT)
+    if sum(max(1, last - first + 1) for first, last in request.ranges) > page_size:
+        raise InvalidRequestError(f"The ranges of one request may cover at most {page_size} records.")
     hashes = []
     for first, last in request.ranges:
         if not (catalog.is_in_effect(Dot(request.stream, first)) and catalog.is_in_effect(Dot(request.stream, last))):
             raise UnavailableError(f"Sequences {first} to {last} of stream {request.stream} have not arrived here.")
-        bodies = catalog.read_intact(catalog.get_positions(request.stream, first, last))
-        content = sorted((rows.split_position(position)[1], body) for position, body in bodies.items())
-        hashes.append(blake3(msgspec.msgpack.encode(content)).digest(8))
+        hasher = blake3()
+        async for positions in _iterate_slices(catalog, request.stream, first, last):
+            bodies = catalog.read_intact(positions)
+            hasher.update(msgspec.msgpack.encode([bodies.get(position, "damaged") for position in positions]))
+        hashes.append(hasher.digest(8))
     return hashes
 
 
@@ -67,8 +86,9 @@ class CatalogAuditor:
         start = self.find_next_page(None)
         while start:
             record_count, _ = await self.audit_page(start)
+            page_fraction = record_count / _count_records(start.stream, PAGE_ID_COUNT)
             start = self.find_next_page(Dot(start.stream, start.sequence + record_count))
-            await asyncio.sleep(PAGE_INTERVAL_SECONDS)
+            await asyncio.sleep(max(MIN_PAGE_INTERVAL_SECONDS, page_fraction * FULL_PAGE_INTERVAL_SECONDS))
         await asyncio.sleep(PASS_INTERVAL_SECONDS)
 
     def find_next_page(self, candidate: Dot | None) -> Dot | None:
@@ -83,21 +103,22 @@ class CatalogAuditor:
     async def audit_page(self, start: Dot) -> tuple[int, int]:
         """Audit and repair the page at `start`. Return the numbers of records checked and of faults found."""
         stream, first = start
-        page_size = PRUNE_PAGE_RECORD_COUNT if get_kind(stream) == Kind.PRUNE else PAGE_RECORD_COUNT
-        last = min(self._catalog.vector.heads[stream], first + page_size - 1)
-        positions = self._catalog.get_positions(stream, first, last)
-        bodies = self._catalog.read_intact(positions)
-        unindexed = self._find_unindexed(get_kind(stream), bodies)
-        await self._catalog.restore(unindexed)
-        if len(bodies) < len(positions):
+        last = min(self._catalog.vector.heads[stream], first + _count_records(stream, PAGE_ID_COUNT) - 1)
+        fault_count = 0
+        async for positions in _iterate_slices(self._catalog, stream, first, last):
+            bodies = self._catalog.read_intact(positions)
+            unindexed = self._find_unindexed(get_kind(stream), bodies)
+            await self._catalog.restore(unindexed)
+            fault_count += len(positions) - len(bodies) + len(unindexed)
+        if fault_count:
             await self.repair_damaged_rows()
-        fault_count = len(positions) - len(bodies) + len(unindexed)
         if links := self._links.list_reachable():
             dots = await self._find_differences(self._generator.choice(links), stream, (first, last))
-            fault_count += await self._resolve_differences(dots)
+            for offset in range(0, len(dots), REPAIR_BATCH_SIZE):
+                fault_count += await self._resolve_differences(dots[offset : offset + REPAIR_BATCH_SIZE])
         if fault_count:
             logger.warning("The audit found %d faulty rows in stream %d from sequence %d.", fault_count, stream, first)
-        return len(positions), fault_count
+        return last - first + 1, fault_count
 
     async def repair_damaged_rows(self) -> None:
         """Replace a batch of the rows that failed their checksum, from the first hubs that have them."""
@@ -147,8 +168,6 @@ class CatalogAuditor:
         A hub's gap never removes a local add: the prune behind it arrives by sync. A hub's add fills a local gap
         unless a prune explains that gap. So nodes whose prunes differ for a moment need no agreement to be audited.
         """
-        if not dots:
-            return 0
         votes: dict[int, Counter[bytes]] = {}
         for response in await _fetch_records(self._links.list_reachable(), dots):
             for dot, body in response.bodies:
