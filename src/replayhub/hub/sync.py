@@ -6,17 +6,19 @@ from collections.abc import Callable
 
 from replayhub.catalog.delta import read_delta
 from replayhub.catalog.vectors import Heads, covers
-from replayhub.concurrency import gather_all, get_time, repeat_forever
+from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
 from replayhub.errors import InvalidRequestError, PermissionDeniedError
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
-from replayhub.transport.messages.sync import HubState, Sync, SyncResponse
+from replayhub.transport.messages.sync import MAX_SYNC_ID_COUNT, HubState, Sync, SyncResponse
 from replayhub.transport.service import Principal
 
 RELAY_DELAY_SECONDS = (0.1, 0.3)
 STARTUP_POLL_SECONDS = 0.1
 PEER_SILENCE_SECONDS = 2 * POLL_SECONDS
+POLL_ID_LIMIT = 128
+BACKLOG_TAKEOVER_SECONDS = 2.0
 
 
 class HubSync:
@@ -26,6 +28,9 @@ class HubSync:
         self._catalog = node.catalog
         self._get_state = get_state
         self._last_poll_times: dict[str, float] = {}
+        self._backlog_link: HubLink | None = None
+        self._backlog_request_time = 0.0
+        self._backlog_ended = Signal()
 
     def get_stored_heads(self) -> Heads:
         """Return the vector that is offered to peers, which includes pending records."""
@@ -104,12 +109,32 @@ class HubSync:
             await follower.exchange_records(link, id_limit=0)
             await asyncio.sleep(POLL_SECONDS)
         else:
-            await follower.exchange_records(link, POLL_SECONDS if self._get_state().is_ready else STARTUP_POLL_SECONDS)
+            wait_seconds = POLL_SECONDS if self._node.is_ready else STARTUP_POLL_SECONDS
+            if not await follower.exchange_records(link, wait_seconds, POLL_ID_LIMIT):
+                await self._fetch_backlog(link)
+
+    async def _fetch_backlog(self, link: HubLink) -> None:
+        """Fetch large batches from one peer at a time, since all would send the same records. Replace a slow peer."""
+        if self._backlog_link and get_time() - self._backlog_request_time < BACKLOG_TAKEOVER_SECONDS:
+            await self._backlog_ended.wait(POLL_SECONDS / 2)
+            return
+        self._backlog_link = link
+        try:
+            while self._backlog_link is link and not self._node.follower.is_sealed:
+                self._backlog_request_time = get_time()
+                id_limit = SYNC_ID_LIMIT if self._node.is_ready else MAX_SYNC_ID_COUNT
+                if await self._node.follower.exchange_records(link, id_limit=id_limit):
+                    return
+        finally:
+            if self._backlog_link is link:
+                self._backlog_link = None
+                self._backlog_ended.notify()
 
     async def _push_to_silent_peer(self, link: HubLink) -> None:
         """Send records to a peer that cannot dial this hub, so that one connection syncs both ways."""
         if self._is_polling(link) or not link.is_up:
-            await asyncio.sleep(POLL_SECONDS / 2)
+            await self._node.links.changed.wait_until(lambda: link.is_up)
+            await asyncio.sleep(POLL_SECONDS)  # After an outage, the peer needs this long to dial again.
             return
         peer_heads = link.heads
         if peer_heads is not None and not covers(peer_heads, self.get_stored_heads()):

@@ -11,6 +11,7 @@ from blake3 import blake3
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
+from replayhub.transport.messages.sync import MAX_SYNC_ID_COUNT
 
 BATCHING_DELAY_SECONDS = 0.05
 STANDBY_POLL_SECONDS = (2.0, 3.0)
@@ -44,7 +45,10 @@ class CatalogMirror:
             return self.rank_hubs()[:1] == [link]
 
         if is_best():
-            if await follower.exchange_records(link, POLL_SECONDS if self._node.is_ready else CATCH_UP_POLL_SECONDS):
+            # Each commit of a long backlog rewrites most pages of the ID index, so fewer commits write less.
+            id_limit = SYNC_ID_LIMIT if self.has_caught_up else MAX_SYNC_ID_COUNT
+            wait_seconds = POLL_SECONDS if self._node.is_ready else CATCH_UP_POLL_SECONDS
+            if await follower.exchange_records(link, wait_seconds, id_limit):
                 self._record_catch_up()
                 await asyncio.sleep(BATCHING_DELAY_SECONDS)
             return
