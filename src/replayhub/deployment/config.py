@@ -25,6 +25,7 @@ class HubConfig(msgspec.Struct, kw_only=True):
     cache_size: Size | None = None
     scrub_rate: Rate | None = None
     scrub_interval: Duration | None = None
+    accept_expired_tokens: bool | None = None
 
 
 class SiteConfig(msgspec.Struct, kw_only=True):
@@ -47,7 +48,6 @@ class NodeIdentity(msgspec.Struct, kw_only=True):
     network_id: str
     name: Name
     settings: list[AnySetting]  # What the node knows of the network before its first sync.
-    agent_token_hash: str = ""
 
 
 @dataclass(frozen=True)
@@ -79,8 +79,30 @@ class NodeDirectory:
         return self.path / "tls.key"
 
     @property
+    def issuer_key_path(self) -> Path:
+        return self.path / "issuer.key"
+
+    @property
+    def next_token_path(self) -> Path:
+        return self.path / "token.next"
+
+    @property
+    def agent_kit_path(self) -> Path:
+        return self.path / "agent.toml"
+
+    @property
+    def agent_token_hash_path(self) -> Path:
+        return self.path / "agent-token.hash"
+
+    @property
     def data_path(self) -> Path:
         return self.path / "data"
+
+    def load_token(self) -> str:
+        return read_text(self.token_path).strip()
+
+    def load_agent_token_hash(self) -> str:
+        return read_text(self.agent_token_hash_path).strip()
 
     def load_identity(self) -> NodeIdentity:
         try:

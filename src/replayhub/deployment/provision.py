@@ -1,7 +1,8 @@
 """Writes the credentials and configuration of a network, one self-contained directory for each node."""
 
 import secrets
-from collections.abc import Sequence
+import time
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -10,13 +11,19 @@ import tomli_w
 
 from replayhub.catalog.settings import AnySetting, Credential, HubMember, Role
 from replayhub.config_files import write_private_file
-from replayhub.deployment.certificates import KeyPair, create_authority, issue_server_certificate
+from replayhub.deployment.certificates import (
+    KeyPair,
+    ServerCredentials,
+    create_authority,
+    create_constrained_issuer,
+    issue_server_certificate,
+)
 from replayhub.deployment.config import NodeDirectory, NodeIdentity, parse_address
 from replayhub.deployment.inventory import HubEntry, Inventory, NodeEntry, SiteEntry
 from replayhub.errors import ConfigurationError
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.transport.kit import Kit
-from replayhub.transport.tokens import create_token, hash_token
+from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, create_token, hash_token
 
 OPERATOR_NAME = "admin"
 ADMIN_KIT_NAME = "admin.toml"
@@ -46,7 +53,16 @@ def provision_network(directory: Path, inventory: Inventory) -> None:
         HubMember(name=hub.name, url=hub.url, capacity_bytes=hub.capacity and int(hub.capacity))
         for hub in inventory.hubs
     ]
-    credentials = [Credential(name=name, role=roles[name], token_hashes=(hash_token(tokens[name]),)) for name in roles]
+    expiry_time = time.time() + TOKEN_LIFETIME_SECONDS
+    credentials = [
+        Credential(
+            name=name,
+            role=role,
+            token_hashes=(hash_token(tokens[name]),),
+            expiry_time=None if role == "operator" else expiry_time,
+        )
+        for name, role in roles.items()
+    ]
     network_id = secrets.token_hex(8)
     authority = create_authority(f"replayhub network {network_id}")
     network = Network(network_id, authority.certificate_pem, [*members, *credentials])
@@ -83,11 +99,16 @@ def write_kit(path: Path, kit: Kit) -> None:
 
 def write_hub_directory(path: Path, network: Network, hub: HubEntry, token: str, authority: KeyPair) -> None:
     identity = NodeIdentity(network_id=network.id, name=hub.name, settings=list(network.settings))
-    _write_credentials(path, identity, token, network.ca_certificate, _issue_certificate(authority, hub))
+    server = issue_server_certificate(
+        create_constrained_issuer(authority, _list_hosts(hub)), hub.name, _list_hosts(hub)
+    )
+    _write_credentials(path, identity, token, network.ca_certificate, server)
     write_private_file(path / "hub.toml", tomli_w.dumps({"listen": hub.get_listen_address()}))
 
 
-def write_site_directory(path: Path, network: Network, site: SiteEntry, token: str) -> None:
+def write_site_directory(
+    path: Path, network: Network, site: SiteEntry, token: str, config_keys: Mapping[str, str | None] | None = None
+) -> None:
     # Only this site's agents trust this authority, so the site's certificate cannot be used to pose as a hub.
     authority = create_authority(f"replayhub site {secrets.token_hex(8)}")
     kit = Kit(
@@ -102,23 +123,27 @@ def write_site_directory(path: Path, network: Network, site: SiteEntry, token: s
         network_id=network.id,
         name=site.name,
         settings=[setting for setting in network.settings if isinstance(setting, HubMember)],
-        agent_token_hash=hash_token(kit.token),
     )
-    _write_credentials(path, identity, token, network.ca_certificate, _issue_certificate(authority, site))
-    write_kit(path / "agent.toml", kit)
-    config = {"listen": site.get_listen_address(), "preferred_hub": site.preferred_hub}
+    server = issue_server_certificate(authority, site.name, _list_hosts(site))
+    _write_credentials(path, identity, token, network.ca_certificate, server)
+    write_private_file(NodeDirectory(path).agent_token_hash_path, hash_token(kit.token))
+    write_kit(NodeDirectory(path).agent_kit_path, kit)
+    config = {"listen": site.get_listen_address(), "preferred_hub": site.preferred_hub, **(config_keys or {})}
     write_private_file(path / "site.toml", tomli_w.dumps({key: value for key, value in config.items() if value}))
 
 
-def _issue_certificate(authority: KeyPair, node: NodeEntry) -> KeyPair:
-    return issue_server_certificate(authority, node.name, [parse_address(node.address)[0], "localhost", "127.0.0.1"])
+def _list_hosts(node: NodeEntry) -> list[str]:
+    return [parse_address(node.address)[0], "localhost", "127.0.0.1"]
 
 
-def _write_credentials(path: Path, identity: NodeIdentity, token: str, ca_certificate: str, server: KeyPair) -> None:
+def _write_credentials(
+    path: Path, identity: NodeIdentity, token: str, ca_certificate: str, server: ServerCredentials
+) -> None:
     directory = NodeDirectory(path)
     path.mkdir(parents=True)
     write_private_file(directory.identity_path, msgspec.json.format(msgspec.json.encode(identity).decode()))
     write_private_file(directory.token_path, token)
     write_private_file(directory.ca_path, ca_certificate)
-    write_private_file(directory.certificate_path, server.certificate_pem)
+    write_private_file(directory.certificate_path, server.chain_pem)
+    write_private_file(directory.issuer_key_path, server.issuer_key_pem)
     write_private_file(directory.key_path, server.key_pem)

@@ -23,7 +23,9 @@ from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.catalog.settings import HubMember
 from replayhub.concurrency import repeat_forever, run_in_thread
 from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
+from replayhub.deployment import renewal
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, SiteConfig, parse_address
+from replayhub.deployment.hub_client import HubDialer, create_hub_client
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.errors import ConfigurationError
 from replayhub.hub.hub import Hub, HubOptions
@@ -33,7 +35,6 @@ from replayhub.site.site import Site, SiteOptions
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
 from replayhub.transport.application import Application
-from replayhub.transport.client import HttpsChannel, create_client
 from replayhub.transport.server import Endpoint
 
 logger = logging.getLogger(__name__)
@@ -57,6 +58,7 @@ def serve_hub(
         cache_bytes=config.cache_size,
         scrub_bytes_per_second=config.scrub_rate,
         scrub_interval_seconds=config.scrub_interval,
+        accept_expired_tokens=config.accept_expired_tokens,
     )
 
     async def create_hub(environment: Environment) -> Hub:
@@ -64,7 +66,7 @@ def serve_hub(
         await hub.retention.check_configured_cap()
         return hub
 
-    process = _NodeProcess(directory, create_client(read_text(directory.ca_path)), rebuild=rebuild)
+    process = _NodeProcess(directory, create_hub_client(read_text(directory.ca_path)), rebuild=rebuild)
     process.run(create_hub, listen or config.listen, min(len(os.sched_getaffinity(0)), MAX_HUB_TLS_THREAD_COUNT))
 
 
@@ -80,18 +82,16 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
         download_bytes_per_second=config.download_rate_limit,
         prefetch_tasks=config.prefetch_tasks,
     )
-    options = SiteOptions(identity.name, identity.network_id, hubs, identity.agent_token_hash, **overrides)
+    options = SiteOptions(identity.name, identity.network_id, hubs, directory.load_agent_token_hash(), **overrides)
 
     async def create_site(environment: Environment) -> Site:
         return Site(environment, options)
 
-    trusted_pem = read_text(directory.ca_path) + (
-        read_text(directory.path / config.ca_bundle) if config.ca_bundle else ""
-    )
+    ca_bundle = directory.path / config.ca_bundle if config.ca_bundle else None
     try:
-        client = create_client(trusted_pem, config.proxy_url)
-    except ValueError as error:
-        raise ConfigurationError(f"{config_path}: proxy_url must be a URL, and ca_bundle a PEM file.") from error
+        client = create_hub_client(read_text(directory.ca_path), config.proxy_url, ca_bundle)
+    except ConfigurationError as error:
+        raise ConfigurationError(f"{config_path}: {error}") from error
     _NodeProcess(directory, client, rebuild=rebuild).run(create_site, listen or config.listen, SITE_TLS_THREAD_COUNT)
 
 
@@ -107,8 +107,7 @@ def _drop_unset(**options: object) -> dict[str, Any]:
 class _NodeProcess:
     def __init__(self, directory: NodeDirectory, client: Client, *, rebuild: bool) -> None:
         self._directory = directory
-        self._client = client
-        self._token = read_text(directory.token_path).strip()
+        self._dialer = HubDialer(client, directory.load_token())
         self._data = DataDirectory(directory.data_path, rebuild=rebuild)
 
     def run(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
@@ -135,9 +134,11 @@ class _NodeProcess:
                 with self._open_environment() as environment:
                     node = await create_node(environment)
                     application = Application(node, NodeMetrics(node, self._directory.metrics_token_path))
+                    renewer = renewal.CredentialRenewer(node, self._directory, self._dialer, endpoint)
                     async with node.run(), endpoint.serve(application, thread_count):
                         logger.info("%s is listening on %s.", node.name, listen)
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
+                        node.start_task(repeat_forever(renewer.check_credentials, renewal.CHECK_INTERVAL_SECONDS))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await stop_requested.wait()
             except* DatabaseDamagedError as group:
@@ -158,7 +159,7 @@ class _NodeProcess:
                 cache_volume=cache_volume,
                 is_disk_stale=data.is_stale(database.commit_count),
                 run_blocking=run_in_thread,
-                create_channel=lambda url: HttpsChannel(self._client, url, self._token),
+                create_channel=self._dialer.create_channel,
                 get_wall_time=time.time,
                 random=random.SystemRandom(),
             )

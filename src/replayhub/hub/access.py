@@ -13,7 +13,7 @@ from replayhub.transport.messages.base import Empty
 from replayhub.transport.service import Principal
 from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, TokenIndex
 
-MAX_UNEXPIRED_TOKEN_COUNT = 100  # For each node. Monthly renewal needs 13.
+MAX_UNEXPIRED_TOKEN_COUNT = 100  # For each node. Scheduled renewal needs 10.
 
 
 class AccessRequests:

@@ -46,6 +46,7 @@ class Node(abc.ABC):
     def __init__(self, environment: Environment, name: str, initial_settings: Iterable[Setting]) -> None:
         self.environment = environment
         self.name = name
+        self.credential_expiry_time: float | None = None  # Set by the process that holds the credentials.
         self.database = environment.database
         self.catalog = Catalog(self.database, initial_settings)
         self.links = HubLinks(environment, self.catalog, name)
@@ -161,6 +162,7 @@ class Node(abc.ABC):
         totals = self.catalog.get_totals()
         return {
             "name": self.name,
+            "credential_expiry_time": self.credential_expiry_time,
             "segment_count": totals.live_count,
             "segment_bytes": totals.live_bytes,
             "damaged_row_count": len(self.catalog.damaged_positions),

@@ -7,13 +7,13 @@ import math
 import re
 import time
 import urllib.parse
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from typing import Any, Protocol
 
 import msgspec
 from granian.rsgi import RSGIProtocolClosed, RSGIReadError, Scope
 
-from replayhub.concurrency import cancel_tasks
+from replayhub.concurrency import Signal, cancel_tasks
 from replayhub.errors import (
     AuthenticationError,
     InvalidRequestError,
@@ -161,6 +161,9 @@ class Application:
         self._service = service
         self._request_types = {get_request_path(request_type): request_type for request_type in service.routes}
         self._request_tasks: set[asyncio.Task[Any] | None] = set()
+        self._transfer_count = 0
+        self._transfer_ended = Signal()
+        self._is_draining = False
 
     async def __call__(self, scope: Scope, protocol: Any) -> None:
         self._request_tasks.add(task := asyncio.current_task())
@@ -168,6 +171,31 @@ class Application:
             await self._answer_request(scope, protocol)
         finally:
             self._request_tasks.discard(task)
+
+    async def drain_transfers(self, timeout_seconds: float) -> None:
+        """Refuse new transfers and wait for the others. Messages are still answered: an upload needs peers' syncs."""
+        self._is_draining = True
+        await self._transfer_ended.wait_until(lambda: not self._transfer_count, timeout_seconds)
+
+    def _check_not_draining(self) -> None:
+        if self._is_draining:
+            raise UnavailableError("This node is stopping. Retry, or use another one.")
+
+    @contextlib.contextmanager
+    def _track_transfer(self) -> Iterator[None]:
+        self._check_not_draining()
+        self._transfer_count += 1
+        try:
+            yield
+        finally:
+            self._transfer_count -= 1
+            self._transfer_ended.notify()
+
+    async def _read_authenticated_chunks(self, exchange: Exchange) -> AsyncIterator[Chunk]:
+        token = exchange.get_token()
+        async for chunk in exchange.read_chunks():
+            self._service.authenticate(token)  # A revocation also ends uploads that are in progress.
+            yield chunk
 
     async def cancel_requests(self) -> None:
         """End the requests that outlive the server, such as those whose client has disconnected."""
@@ -195,17 +223,23 @@ class Application:
             principal = self._service.authenticate(exchange.get_token())
             with self._limiter.admit_message(principal.name, exchange.get_max_message_size()):
                 request = await exchange.read_message(request_type)
-                exchange.send_message(await self._service.handle_request(principal, request))
+                response = await self._service.handle_request(principal, request)
+                if principal.role == "site":  # It may have been suspended while its poll was open.
+                    self._service.authenticate(exchange.get_token())
+                exchange.send_message(response)
         elif method == "GET" and path == "/metrics":
             exchange.send_metrics(await self._metrics.render_metrics(exchange.get_token()))
         elif method == "GET" and path.startswith(SEGMENTS_PATH):
             exchange.route = "download"
-            await self._send_segment(exchange, validate_segment_id(path.removeprefix(SEGMENTS_PATH)))
+            with self._track_transfer():
+                await self._send_segment(exchange, validate_segment_id(path.removeprefix(SEGMENTS_PATH)))
         elif method == "PUT" and path.startswith((SEGMENTS_PATH, REPLICAS_PATH)):
             exchange.route = "upload" if path.startswith(SEGMENTS_PATH) else "second-copy"
-            await self._receive_segment(exchange, validate_segment_id(path.split("/", 3)[3]))
+            with self._track_transfer():
+                await self._receive_segment(exchange, validate_segment_id(path.split("/", 3)[3]))
         elif method == "GET" and path in {"/healthz", "/readyz"}:
             if path == "/readyz":
+                self._check_not_draining()
                 self._service.check_ready()
             exchange.send_message({"status": "ok"})
         else:
@@ -214,7 +248,7 @@ class Application:
     async def _receive_segment(self, exchange: Exchange, segment_id: str) -> None:
         principal = self._service.authenticate(exchange.get_token())
         try:
-            size, chunks = decode_body(exchange.scope.headers.get, exchange.read_chunks())
+            size, chunks = decode_body(exchange.scope.headers.get, self._read_authenticated_chunks(exchange))
         except ValueError as error:
             raise InvalidRequestError(f"Invalid upload: {error}.") from error
         fields = dict(urllib.parse.parse_qsl(exchange.scope.query_string)) | {

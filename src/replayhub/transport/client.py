@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import ssl
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from datetime import timedelta
 from typing import Self, cast
 
@@ -100,10 +100,10 @@ class _RequestBody:
 
 
 class HttpsChannel:
-    def __init__(self, client: Client, url: str, token: str) -> None:
+    def __init__(self, client: Client, url: str, get_token: Callable[[], str]) -> None:
         self._client = client
         self._url = url
-        self._token = token
+        self._get_token = get_token
         self._upload_meter = LinkMeter()
         self._download_meter = LinkMeter()
 
@@ -150,7 +150,7 @@ class HttpsChannel:
 
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):
-            return self._client.request(method, self._url + path).bearer_auth(self._token)
+            return self._client.request(method, self._url + path).bearer_auth(self._get_token())
 
     @contextlib.asynccontextmanager
     async def _open_response(self, builder: RequestBuilder, timeout_seconds: float) -> AsyncIterator[Response]:

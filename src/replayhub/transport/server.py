@@ -11,15 +11,19 @@ import socket
 import ssl
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import Any
 
 from granian.constants import HTTPModes, SSLProtocols
 from granian.http import HTTP1Settings
 from granian.server.embed.asyncio import Server
 
+from replayhub.config_files import read_text
 from replayhub.errors import ConfigurationError
 from replayhub.transport.application import Application
 
 IDLE_CONNECTION_MILLISECONDS = 600_000
+DRAIN_TIMEOUT_SECONDS = 8.0
+RELOAD_OVERLAP_SECONDS = 1.0
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
 
 
@@ -29,10 +33,8 @@ class Endpoint:
         self._port = port
         self._certificate_path = certificate_path
         self._key_path = key_path
-        try:
-            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate_path, key_path)
-        except OSError as error:
-            raise ConfigurationError(f"Cannot load {certificate_path} with the key {key_path}: {error}.") from error
+        self.certificate_pem = self._load_certificate()
+        self._servers: dict[Server, asyncio.Task[None]] = {}
         try:
             family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
             socket.create_server(address, family=family).close()  # SO_REUSEPORT would share a port that is in use.
@@ -42,16 +44,38 @@ class Endpoint:
 
     @contextlib.asynccontextmanager
     async def serve(self, application: Application, thread_count: int) -> AsyncIterator[None]:
-        """Serve until the context exits. Then stop accepting, and give requests in progress time to finish."""
-        servers = [self._create_server(application) for _ in range(thread_count)]
-        tasks = [asyncio.create_task(server.serve()) for server in servers]
+        """Serve until the context exits. Then give the transfers in progress time to finish."""
+        self._start_servers([application] * thread_count)
         try:
             yield
+            await application.drain_transfers(DRAIN_TIMEOUT_SECONDS)
         finally:
-            for server in servers:
-                server.stop()  # type: ignore[no-untyped-call]
-            await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_SECONDS)
+            await self._stop_servers(list(self._servers))
             await application.cancel_requests()
+
+    async def reload_certificate(self) -> None:
+        """Give new connections the present certificate file. Requests in progress finish on the old servers."""
+        self.certificate_pem, old_servers = self._load_certificate(), list(self._servers)
+        self._start_servers([server.target for server in old_servers])
+        await asyncio.sleep(RELOAD_OVERLAP_SECONDS)  # Granian does not report when a server is listening.
+        await self._stop_servers(old_servers)
+
+    def _load_certificate(self) -> str:
+        certificate_path, key_path = self._certificate_path, self._key_path
+        try:
+            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(certificate_path, key_path)
+        except OSError as error:
+            raise ConfigurationError(f"Cannot load {certificate_path} with the key {key_path}: {error}.") from error
+        return read_text(certificate_path)
+
+    def _start_servers(self, applications: list[Any]) -> None:
+        for server in map(self._create_server, applications):
+            self._servers[server] = asyncio.create_task(server.serve())
+
+    async def _stop_servers(self, servers: list[Server]) -> None:
+        for server in servers:
+            server.stop()  # type: ignore[no-untyped-call]
+        await asyncio.wait([self._servers.pop(server) for server in servers], timeout=SHUTDOWN_TIMEOUT_SECONDS)
 
     def _create_server(self, application: Application) -> Server:
         return Server(

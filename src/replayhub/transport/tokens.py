@@ -7,7 +7,7 @@ from blake3 import blake3
 
 from replayhub.catalog.settings import Credential, RenewedToken, Role, Settings
 
-TOKEN_LIFETIME_SECONDS = 365 * 86_400.0
+TOKEN_LIFETIME_SECONDS = 825 * 86_400.0
 
 
 def create_token() -> str:

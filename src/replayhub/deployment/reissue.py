@@ -1,0 +1,44 @@
+"""Replaces the token in an operator's or an agent's kit."""
+
+import contextlib
+from pathlib import Path
+
+import msgspec
+
+from replayhub.client.network import NetworkClient
+from replayhub.config_files import write_private_file
+from replayhub.deployment.config import NodeDirectory
+from replayhub.deployment.provision import write_kit
+from replayhub.errors import AuthenticationError
+from replayhub.store.disk import sync_path
+from replayhub.transport.kit import load_kit
+from replayhub.transport.messages.access import ReplaceOperatorToken
+from replayhub.transport.tokens import create_token, hash_token
+
+
+def reissue_operator_kit(kit_path: Path, reason: str, timeout_seconds: float) -> None:
+    """Resumes when it is repeated. The new kit is durable before the old one is void, so one of them always works."""
+    kit_path = kit_path.resolve()
+    next_path = kit_path.with_name(f"{kit_path.name}.next")
+    if not (next_path.exists() and _is_accepted(next_path, timeout_seconds)):
+        client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
+        if not next_path.exists():
+            write_kit(next_path, msgspec.structs.replace(client.kit, token=create_token(), urls=client.urls))
+            sync_path(kit_path.parent)
+        client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(load_kit(next_path).token), reason))
+    next_path.replace(kit_path)
+
+
+def _is_accepted(kit_path: Path, timeout_seconds: float) -> bool:
+    with contextlib.suppress(AuthenticationError):
+        NetworkClient.from_admin_kit(kit_path, timeout_seconds)
+        return True
+    return False
+
+
+def reissue_agent_kit(directory: NodeDirectory) -> None:
+    """A running site loads the new hash by itself. After an interruption, repeat the call."""
+    kit = msgspec.structs.replace(load_kit(directory.agent_kit_path), token=create_token())
+    write_private_file(directory.agent_token_hash_path, hash_token(kit.token))
+    write_kit(directory.agent_kit_path, kit)
+    sync_path(directory.path)

@@ -1,0 +1,109 @@
+"""Renews a running node's token and TLS certificate. Each step replaces one file atomically, so a crash is harmless."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import time
+from collections.abc import Awaitable, Callable
+
+from replayhub.config_files import read_text, write_private_file
+from replayhub.deployment.certificates import SERVER_LIFETIME, get_expiry_time, renew_server_certificate
+from replayhub.deployment.config import NodeDirectory
+from replayhub.deployment.hub_client import HubDialer
+from replayhub.errors import ReplayHubError
+from replayhub.node.base import Node
+from replayhub.site.site import Site
+from replayhub.transport.messages.access import RenewToken
+from replayhub.transport.messages.sync import Ping
+from replayhub.transport.server import Endpoint
+from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, TokenIndex, create_token, hash_token
+
+logger = logging.getLogger(__name__)
+
+CHECK_INTERVAL_SECONDS = 2.0
+RENEWAL_AGE_SECONDS = 90 * 86_400.0  # Early, so that a backup or an offline node stays usable for two years.
+
+
+class CredentialRenewer:
+    def __init__(self, node: Node, directory: NodeDirectory, dialer: HubDialer, endpoint: Endpoint) -> None:
+        self._node = node
+        self._directory = directory
+        self._dialer = dialer
+        self._endpoint = endpoint
+        self._tokens = TokenIndex(node.catalog.settings)
+        self._failing_steps: set[str] = set()
+        self._earliest_renewal_time = 0.0  # Monotonic. It limits a node whose wall clock runs ahead of the hubs'.
+        self._report_expiry_time()
+
+    async def check_credentials(self) -> None:
+        for step in (self._load_reissued_tokens, self._renew_certificate, self._renew_token):
+            await self._run_step(step)
+            self._report_expiry_time()
+
+    async def _run_step(self, step: Callable[[], Awaitable[None]]) -> None:
+        """A failure, such as a full disk, must stop neither the node nor the other steps."""
+        try:
+            await step()
+            self._failing_steps.discard(step.__name__)
+        except (OSError, ValueError, ReplayHubError) as error:
+            if step.__name__ not in self._failing_steps:
+                logger.warning("Cannot renew the credentials in %s now: %s", self._directory.path, error)
+            self._failing_steps.add(step.__name__)
+
+    def _report_expiry_time(self) -> None:
+        times = self._find_expiry_time(self._dialer.token), get_expiry_time(self._endpoint.certificate_pem)
+        self._node.credential_expiry_time = min(filter(None, times))
+
+    def _find_expiry_time(self, token: str) -> float | None:
+        grant = self._tokens.find_grant(hash_token(token))
+        return grant.expiry_time if grant else None
+
+    async def _load_reissued_tokens(self) -> None:
+        self._dialer.token = self._directory.load_token()
+        if isinstance(self._node, Site):
+            token_hash = self._directory.load_agent_token_hash()
+            self._node.options = dataclasses.replace(self._node.options, agent_token_hash=token_hash)
+
+    async def _renew_certificate(self) -> None:
+        path = self._directory.certificate_path
+        chain_pem = read_text(path)
+        age_seconds = time.time() + SERVER_LIFETIME.total_seconds() - get_expiry_time(chain_pem)
+        if age_seconds >= RENEWAL_AGE_SECONDS:
+            chain_pem = renew_server_certificate(chain_pem, read_text(self._directory.issuer_key_path))
+            await asyncio.to_thread(write_private_file, path, chain_pem)
+        if chain_pem != self._endpoint.certificate_pem:
+            await self._endpoint.reload_certificate()
+            logger.info("Loaded a renewed TLS certificate.")
+
+    async def _renew_token(self) -> None:
+        expiry_time, reachable_links = self._find_expiry_time(self._dialer.token), self._node.links.list_reachable()
+        age_seconds = time.time() + TOKEN_LIFETIME_SECONDS - expiry_time if expiry_time else 0.0
+        if age_seconds < RENEWAL_AGE_SECONDS or time.monotonic() < self._earliest_renewal_time or not reachable_links:
+            return
+        next_path = self._directory.next_token_path
+        if not next_path.exists():
+            await asyncio.to_thread(write_private_file, next_path, create_token())
+        next_token = read_text(next_path).strip()
+        next_expiry_time = self._find_expiry_time(next_token)
+        if next_expiry_time is None:
+            link = self._node.environment.random.choice(reachable_links)
+            await link.channel.call(RenewToken(hash_token(next_token)))
+        elif next_expiry_time <= time.time():
+            next_path.unlink()  # It expired unused.
+        # Two hubs that each changed to a token unknown to the other could not sync. So the node keeps its token until
+        # every hub accepts the next one, unless a hub stays away for half of the token's lifetime.
+        elif age_seconds > TOKEN_LIFETIME_SECONDS / 2 or await self._is_accepted_by_all_hubs(next_token):
+            next_path.replace(self._directory.token_path)  # Both tokens are valid, so the rename need not be durable.
+            self._dialer.token = next_token
+            self._earliest_renewal_time = time.monotonic() + RENEWAL_AGE_SECONDS
+            logger.info("Renewed the token.")
+
+    async def _is_accepted_by_all_hubs(self, token: str) -> bool:
+        with contextlib.suppress(ReplayHubError):
+            for link in list(self._node.links):
+                if not link.is_up:
+                    return False
+                await HubDialer(self._dialer.client, token).create_channel(link.url).call(Ping())
+            return True
+        return False
