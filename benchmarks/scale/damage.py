@@ -1,15 +1,12 @@
 """The audit finds and repairs 3,000 scattered catalog rows that are lost or altered."""
 
-import contextlib
 import random
-
-import apsw
 
 from benchmarks.scale.network import (
     Scale,
     count_faults,
     create_network,
-    get_database_path,
+    execute_sql,
     get_status,
     report_duration,
     report_figure,
@@ -27,18 +24,13 @@ DAMAGED_ROW_COUNT = 3000
 _IS_SELECTED = "position IN (SELECT value FROM json_each(?))"
 
 
-def _execute_sql(hub: LocalNode, sql: str, *parameters: object) -> list[tuple]:
-    with contextlib.closing(apsw.Connection(str(get_database_path(hub)))) as database:
-        return database.execute(sql, parameters).fetchall()
-
-
 def _damage_rows(hub: LocalNode) -> list[tuple]:
     """Delete half of a sample of the stopped hub's adds, and overwrite the others. Return the original rows."""
-    positions = [row[0] for row in _execute_sql(hub, "SELECT position FROM records WHERE instr(body, 'hospital')")]
+    positions = [row[0] for row in execute_sql(hub, "SELECT position FROM records WHERE instr(body, 'hospital')")]
     sample = random.sample(positions, DAMAGED_ROW_COUNT)
-    original_rows = _execute_sql(hub, f"SELECT * FROM records WHERE {_IS_SELECTED}", encode_list(sample))
-    _execute_sql(hub, f"DELETE FROM records WHERE {_IS_SELECTED}", encode_list(sample[::2]))
-    _execute_sql(hub, f"UPDATE records SET body = randomblob(80) WHERE {_IS_SELECTED}", encode_list(sample[1::2]))
+    original_rows = execute_sql(hub, f"SELECT * FROM records WHERE {_IS_SELECTED}", encode_list(sample))
+    execute_sql(hub, f"DELETE FROM records WHERE {_IS_SELECTED}", encode_list(sample[::2]))
+    execute_sql(hub, f"UPDATE records SET body = randomblob(80) WHERE {_IS_SELECTED}", encode_list(sample[1::2]))
     return original_rows
 
 
@@ -46,7 +38,7 @@ def _repair_rows(hub: LocalNode, original_rows: list[tuple]) -> None:
     count_faults(hub, AuditCatalog)
     wait_until(lambda: not get_status(hub).damaged_row_count, "no damaged row")
     positions = encode_list(row[0] for row in original_rows)
-    rows = _execute_sql(hub, f"SELECT * FROM records WHERE {_IS_SELECTED}", positions)
+    rows = execute_sql(hub, f"SELECT * FROM records WHERE {_IS_SELECTED}", positions)
     require(rows == original_rows, "every damaged row restored")
 
 

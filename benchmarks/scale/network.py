@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import apsw
 import msgspec
 
 from benchmarks.scale.history import build_catalog
@@ -108,6 +109,11 @@ def start_nodes(nodes: Sequence[LocalNode]) -> None:
 
 def get_database_path(node: LocalNode) -> Path:
     return NodeDirectory(node.directory).data_path / "catalog.db"
+
+
+def execute_sql(hub: LocalNode, sql: str, *parameters: object) -> list[tuple]:
+    with contextlib.closing(apsw.Connection(str(get_database_path(hub)))) as database:
+        return database.execute(sql, parameters).fetchall()
 
 
 def get_status(node: LocalNode) -> HubStatus | SiteStatus:

@@ -3,10 +3,14 @@
 import functools
 import itertools
 import random
+import re
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
+
+import msgspec
+import urllib3
 
 from benchmarks.scale import history
 from benchmarks.scale.network import (
@@ -15,6 +19,7 @@ from benchmarks.scale.network import (
     check_lookups,
     create_network,
     create_site_channel,
+    execute_sql,
     get_status,
     report_duration,
     report_figure,
@@ -81,15 +86,27 @@ def _run_split(
     with ThreadPoolExecutor(len(hubs)) as pool:
         all_changes = list(pool.map(functools.partial(_make_changes, site), writers, *shares))
         time.sleep(max(5.0, end_time - time.monotonic()) + random.random())
+        initial_sync_count = _count_sync_requests(hubs[-1])
         initial_bytes = wan.get_delivered_bytes(len(hubs))
         with report_duration(f"{label}, heal to convergence"):
             wan.heal_partition()
             list(pool.map(functools.partial(_wait_for_last_changes, all_changes), hubs))
     traffic_bytes = wan.get_delivered_bytes(len(hubs)) - initial_bytes
+    sync_count = _count_sync_requests(hubs[-1]) - initial_sync_count
+    vector = msgspec.msgpack.encode(dict(execute_sql(hubs[-1], "SELECT id, effective_head FROM streams")))
+    # An upper bound: both hubs of a pair ask, and each request and each response carries at most the full vector.
+    report_figure(f"{label}, digests per pair at most", 4 * len(vector) * sync_count / (len(hubs) - 1) / 1e3, "kB")
     report_figure(f"{label}, all IP traffic of the last hub meanwhile", traffic_bytes / 1e3, "kB")
     for hub in hubs:
         check_lookups(hub, *(itertools.chain(*column) for column in zip(*all_changes, strict=True)))
     wait_until(lambda: not any(get_status(hub).repair_backlog_count for hub in hubs), "replicas at their homes", 0.5)
+
+
+def _count_sync_requests(hub: LocalNode) -> float:
+    channel = hub.create_channel()
+    pool = urllib3.PoolManager(ca_cert_data=channel.kit.ca_certificate)
+    response = pool.request("GET", f"{channel.url}/metrics", headers={"authorization": f"Bearer {channel.kit.token}"})
+    return sum(map(float, re.findall(r'requests_total\{.*route="sync".*\} (.+)', response.data.decode())))
 
 
 def _count_peers(hub: LocalNode) -> int:

@@ -1,18 +1,15 @@
 """Pruning: upload latency while a quarter of the catalog is pruned, and the disk space of a collected segment."""
 
-import contextlib
 import dataclasses
 import datetime
 import random
-
-import apsw
 
 from benchmarks.scale import history
 from benchmarks.scale.network import (
     Scale,
     check_lookups,
     create_network,
-    get_database_path,
+    execute_sql,
     get_status,
     report_duration,
     report_figure,
@@ -51,8 +48,8 @@ def run_latency_scenario(scale: Scale, duration_seconds: float) -> None:
 
 def run_space_scenario(scale: Scale, _duration_seconds: float) -> None:
     """Prune whole catalogs in random order. Every database page that is still in use counts."""
-    for record_size in (MAX_IDS_PER_PRUNE, EFFICIENT_PRUNE_SIZE + 1, 8, 1):
-        segment_count = min(scale.segment_count // 4, max(10_000, RECORD_COUNT * record_size))
+    for record_size in (MAX_IDS_PER_PRUNE, 320, EFFICIENT_PRUNE_SIZE + 1, 65, 8, 1):
+        segment_count = min(scale.segment_count // 4, max(4000, RECORD_COUNT * record_size))
         segment_ids = list(map(history.get_segment_id, random.sample(range(segment_count), segment_count)))
         with create_network(dataclasses.replace(scale, hub_count=2, segment_count=segment_count)) as network:
             hubs = network.list_nodes("hub")
@@ -62,7 +59,6 @@ def run_space_scenario(scale: Scale, _duration_seconds: float) -> None:
                 channel.call(PruneSegments(segment_ids[start : start + record_size], "storage cap"))
             check_lookups(hubs[1], [], segment_ids)
             hubs[1].stop()
-            with contextlib.closing(apsw.Connection(str(get_database_path(hubs[1])))) as database:
-                page_count = database.pragma("page_count") - database.pragma("freelist_count")
-                used_bytes = page_count * database.pragma("page_size")
+            tables = "pragma_page_count, pragma_freelist_count, pragma_page_size"
+            [(used_bytes,)] = execute_sql(hubs[1], f"SELECT (page_count - freelist_count) * page_size FROM {tables}")
         report_figure(f"disk per collected segment, {record_size} IDs per prune", used_bytes / segment_count, "B")
