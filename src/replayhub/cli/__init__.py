@@ -10,11 +10,13 @@ from replayhub.errors import ReplayHubError
 
 _COMMAND_MODULES = {
     "agent": "agent",
+    "audit": "audit",
     "demo": "demo",
     "experiment": "experiment",
     "doctor": "doctor",
     "hub": "hub",
     "init": "init",
+    "kit": "kit",
     "list": "listing",
     "outbox": "outbox",
     "prune": "prune",

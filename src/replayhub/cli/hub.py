@@ -31,9 +31,8 @@ def _parse_address(text: str) -> object:
         raise InvalidRequestError(f"Expected HOST:PORT, got {text!r:.100}.") from None
 
 
-_ADDRESS = options.ParsedType("host:port", _parse_address)
+ADDRESS = options.ParsedType("host:port", _parse_address)
 _name_argument = click.argument("name", type=options.create_name_type("hub"))
-_reason_option = click.option("--reason", type=options.REASON, default="not given", help="Recorded with the change.")
 
 
 @click.group(name="hub", commands=[create_serve_command("hub")])
@@ -44,10 +43,10 @@ def command() -> None:
 @command.command("add")
 @_name_argument
 @options.kit_option
-@click.option("--address", type=_ADDRESS, help="Where others reach the hub. On 127.0.0.1, defaults to the next port.")
-@click.option("--listen", type=_ADDRESS, help="Where the hub listens, if that differs from --address.")
+@click.option("--address", type=ADDRESS, help="Where others reach the hub. On 127.0.0.1, defaults to the next port.")
+@click.option("--listen", type=ADDRESS, help="Where the hub listens, if that differs from --address.")
 @click.option("--capacity", type=options.ParsedType("size", _parse_capacity), help="Its placement weight, as in 27TB.")
-@_reason_option
+@options.reason_option
 @options.allow_shrink_option
 @options.json_option
 def add_hub(
@@ -85,7 +84,7 @@ def add_hub(
 @_name_argument
 @options.kit_option
 @click.option("--dead", "is_dead", is_flag=True, help="The hub is lost: remove it at once, without draining.")
-@_reason_option
+@options.reason_option
 @options.allow_shrink_option
 @options.yes_option
 @options.create_timeout_option("5min", "the drain to make progress")

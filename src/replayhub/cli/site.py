@@ -1,10 +1,152 @@
 """`replayhub site`."""
 
+import shlex
+import sys
+from pathlib import Path
+
 import click
 
+from replayhub.catalog.settings import AccessState, Credential
+from replayhub.cli import options
+from replayhub.cli.hub import ADDRESS, REQUEST_TIMEOUT_SECONDS
+from replayhub.cli.output import format_json, format_table, format_timestamp, print_result, require_confirmation
 from replayhub.cli.serve import create_serve_command
+from replayhub.client.network import NetworkClient
+from replayhub.deployment.config import parse_address
+from replayhub.deployment.inventory import SiteEntry
+from replayhub.transport.messages.access import MAX_INVITATION_SECONDS, InviteSite, SetSiteAccess
+
+DEFAULT_SITE_ADDRESS = "127.0.0.1:7399"
+
+_name_argument = click.argument("name", type=options.create_name_type("site"))
 
 
-@click.group(name="site", commands=[create_serve_command("site")])
+def _create_invite_command(command_name: str, description: str) -> click.Command:
+    is_reissue = command_name == "reissue"
+
+    @click.command(command_name, help=description)
+    @_name_argument
+    @options.kit_option
+    @options.hub_option
+    @click.option(
+        "--expires-in", "lifetime_seconds", type=options.TIMEOUT, default="7d", show_default=True, help="At most 30d."
+    )
+    @options.reason_option
+    @options.json_option
+    def print_join_code(
+        *,
+        name: str,
+        kit_path: Path,
+        hub_name: str | None,
+        lifetime_seconds: float,
+        reason: str,
+        as_json: bool,
+        is_confirmed: bool = True,
+    ) -> None:
+        from replayhub.deployment.joining import encode_join_code, invite_site
+
+        if lifetime_seconds > MAX_INVITATION_SECONDS:
+            raise click.BadParameter("Expected at most 30d.", param_hint="--expires-in")
+        client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
+        if not is_confirmed:
+            require_confirmation(f"Invalidate every token of {name}? It is disconnected until it uses the new code.")
+        code, expiry_time = invite_site(client, InviteSite(name, "", lifetime_seconds, is_reissue, reason), hub_name)
+        text = encode_join_code(code)
+        print_result({"name": name, "code": text, "expiry_time": expiry_time}, text, as_json=as_json)
+        click.echo(
+            f"This code is secret. It works once, at {code.hub_url}, until {format_timestamp(expiry_time)}.\n"
+            f"At {name}, run: replayhub site join CODE",
+            err=True,
+        )
+
+    return options.yes_option(print_join_code) if is_reissue else print_join_code
+
+
+def _create_access_command(command_name: str, state: AccessState, description: str) -> click.Command:
+    @click.command(command_name, help=description)
+    @_name_argument
+    @options.kit_option
+    @options.hub_option
+    @options.reason_option
+    @options.json_option
+    def set_access(
+        *, name: str, kit_path: Path, hub_name: str | None, reason: str, as_json: bool, is_confirmed: bool = True
+    ) -> None:
+        client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
+        if not is_confirmed:
+            require_confirmation(f"Revoke {name}? It can never rejoin under this name.")
+        client.select_ready_hub(hub_name).send_change(SetSiteAccess(name, state, reason))
+        text = f"{name} is {state}. A hub that is down or cut off applies this when it next syncs."
+        print_result({"name": name, "state": state}, text, as_json=as_json)
+
+    return options.yes_option(set_access) if state == "revoked" else set_access
+
+
+@click.group(
+    name="site",
+    commands=[
+        create_serve_command("site"),
+        _create_invite_command("add", "Print a single-use code with which a new site joins."),
+        _create_invite_command("reissue", "Invalidate a site's tokens, and print a new join code."),
+        _create_access_command("suspend", "suspended", "Refuse a site's requests until it is resumed."),
+        _create_access_command("resume", "active", "End a site's suspension."),
+        _create_access_command("revoke", "revoked", "Refuse a site's requests permanently. Its segments stay listed."),
+    ],
+)
 def command() -> None:
     """Run and manage sites."""
+
+
+@command.command("join")
+@click.argument("code_text", metavar="CODE")
+@click.option("--directory", type=options.DIRECTORY, help="The site's directory. The default is ./NAME.")
+@click.option("--address", type=ADDRESS, default=DEFAULT_SITE_ADDRESS, show_default=True, help="Where agents connect.")
+@click.option("--listen", type=ADDRESS, help="Where the site listens, if that differs from --address.")
+@click.option("--proxy-url", envvar="REPLAYHUB_PROXY_URL", show_envvar=True, help="The proxy for reaching hubs.")
+@click.option("--ca-bundle", type=options.FILE, help="The PEM certificates of a proxy that terminates TLS.")
+@options.json_option
+def join_network(
+    *,
+    code_text: str,
+    directory: Path | None,
+    address: str,
+    listen: str | None,
+    proxy_url: str | None,
+    ca_bundle: Path | None,
+    as_json: bool,
+) -> None:
+    """Build a site's directory from a join code.
+
+    With - as CODE, reads it from standard input. In the site's existing directory, replaces only the token.
+    """
+    from replayhub.deployment import joining
+
+    code = joining.decode_join_code(sys.stdin.read(2 * joining.MAX_CODE_LENGTH) if code_text == "-" else code_text)
+    site, directory = SiteEntry(name=code.site_name, address=address, listen=listen), directory or Path(code.site_name)
+    parse_address(site.get_listen_address())
+    joining.join_network(code, directory, site, proxy_url, ca_bundle)
+    config_path, kit_path = str(directory / "site.toml"), str(directory / "agent.toml")
+    print_result(
+        {"name": site.name, "config": config_path, "kit": kit_path},
+        f"{site.name} has joined. Agents connect with {kit_path}.\n"
+        f"Unless the site is running, start it with: replayhub site serve {shlex.quote(config_path)}",
+        as_json=as_json,
+    )
+
+
+@command.command("list")
+@options.kit_option
+@options.json_option
+def list_sites(kit_path: Path, as_json: bool) -> None:
+    """List sites as invited, active, suspended or revoked."""
+    settings = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS).settings
+    rows = []
+    for name, credential in sorted(settings.get_all(Credential).items()):
+        if credential.role == "site":
+            state = settings.get_access_state(name)
+            rows.append((name, "invited" if state == "active" and not credential.token_hashes else state))
+    if as_json:
+        for row in rows:
+            click.echo(format_json(dict(zip(("name", "state"), row, strict=True))))
+    else:
+        click.echo(format_table(("SITE", "STATE"), rows))

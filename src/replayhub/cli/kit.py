@@ -1,0 +1,42 @@
+"""`replayhub kit`."""
+
+from pathlib import Path
+
+import click
+
+from replayhub.cli import options
+from replayhub.cli.output import print_result, require_confirmation
+from replayhub.deployment.config import NodeDirectory
+from replayhub.errors import ConfigurationError
+from replayhub.transport.kit import load_kit
+
+
+@click.group(name="kit")
+def command() -> None:
+    """Manage the operator's and the agents' kits."""
+
+
+@command.command("reissue")
+@options.kit_option
+@options.reason_option
+@options.yes_option
+@options.create_timeout_option("30s", "a hub")
+@options.json_option
+def reissue_kit(kit_path: Path, reason: str, is_confirmed: bool, timeout_seconds: float, as_json: bool) -> None:
+    """Replace the token in a kit, and invalidate its copies.
+
+    The kit is admin.toml, or the agent.toml in a site's directory. Safe to run again after an interruption.
+    """
+    from replayhub.deployment import reissue
+
+    role, directory = load_kit(kit_path).role, NodeDirectory(kit_path.parent)
+    if role == "agent" and not (kit_path == directory.agent_kit_path and directory.agent_token_hash_path.exists()):
+        raise ConfigurationError(f"{kit_path} is a copy. Pass the agent.toml that is beside the site's site.toml.")
+    if not is_confirmed:
+        require_confirmation(f"Replace the token in {kit_path}? Every copy of this kit stops working.")
+    if role == "agent":
+        reissue.reissue_agent_kit(directory)
+    else:
+        reissue.reissue_operator_kit(kit_path, reason, timeout_seconds)
+    text = f"{kit_path} has a new token. Replace its copies and backups."
+    print_result({"kit": str(kit_path), "role": role}, text, as_json=as_json)
