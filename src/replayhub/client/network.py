@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from replayhub.catalog.settings import Credential, Settings
+from replayhub.catalog.settings import Settings
 from replayhub.client.connection import SiteConnection
 from replayhub.client.fan_out import Outcomes, run_for_each
 from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError, UnreachableError
@@ -84,9 +84,7 @@ class NetworkClient:
         self.urls = {member.name: member.url for member in self.settings.list_members()}
 
     def list_site_names(self) -> list[str]:
-        return sorted(
-            name for name, credential in self.settings.get_all(Credential).items() if credential.role == "site"
-        )
+        return self.settings.list_site_names()
 
     def check_member(self, name: str) -> None:
         if name not in self.urls:

@@ -1,7 +1,6 @@
 """Requests that list, prune or audit the catalog."""
 
 from replayhub.catalog.records import Dot, Kind
-from replayhub.catalog.settings import Credential
 from replayhub.catalog.vectors import covers
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.sync import HubSync
@@ -41,7 +40,7 @@ class CatalogRequests:
 
     async def handle_get_propagation(self, _principal: Principal, _request: GetPrunePropagation) -> Propagation:
         prune_heads, site_heads = self._catalog.get_heads(Kind.PRUNE), self._sync.site_heads
-        site_names = [item.name for item in self._catalog.settings.get_all(Credential).values() if item.role == "site"]
+        site_names = self._catalog.settings.list_site_names()
         return Propagation(
             lagging_hubs=[link.name for link in self._node.links if not covers(link.heads or {}, prune_heads)],
             lagging_sites=[name for name in site_names if not covers(site_heads.get(name, {}), prune_heads)],
