@@ -66,5 +66,6 @@ class SiteReports:
         return _decode_report(rows[0][0]) if rows else None
 
     def _list_reports(self) -> list[tuple[float, SiteReport]]:
-        rows = self._node.database.query("SELECT time, report FROM site_reports ORDER BY site")
-        return [(time, _decode_report(report)) for time, report in rows]
+        rows = self._node.database.query("SELECT site, time, report FROM site_reports ORDER BY site")
+        get_state = self._node.catalog.settings.get_access_state
+        return [(time, _decode_report(report)) for site, time, report in rows if get_state(site) != "revoked"]
