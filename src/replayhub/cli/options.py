@@ -70,7 +70,7 @@ tasks_option = click.option(
     "--task", "tasks", type=create_name_type("task"), multiple=True, help="Select only this task. Repeatable."
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, one object per line.")
-reason_option = click.option("--reason", type=options.REASON, default="not given", help="Recorded with the change.")
+reason_option = click.option("--reason", type=REASON, default="not given", help="Recorded with the change.")
 yes_option = click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 allow_shrink_option = click.option(
     "--allow-shrink", is_flag=True, help="Proceed even if a storage cap will prune segments as a result."
