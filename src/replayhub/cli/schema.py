@@ -25,7 +25,6 @@ TIMEOUT_SECONDS = 15.0
 
 _DTYPES = {name: code for code, numpy_type in NUMPY_TYPES.items() for name in (np.dtype(numpy_type).name, code)}
 _task_argument = click.argument("task", type=options.create_name_type("task"))
-_reason_option = click.option("--reason", type=options.REASON, default="not given", help="Recorded with the change.")
 
 
 class _ColumnEntry(msgspec.Struct, forbid_unknown_fields=True):
@@ -77,7 +76,7 @@ def command() -> None:
 @_task_argument
 @click.argument("file", type=options.FILE)
 @options.kit_option
-@_reason_option
+@options.reason_option
 @options.json_option
 def set_schema(task: str, file: Path, kit_path: Path, reason: str, as_json: bool) -> None:
     """Set the columns, dtypes and row shapes of TASK.
@@ -97,7 +96,7 @@ def set_schema(task: str, file: Path, kit_path: Path, reason: str, as_json: bool
 @command.command("remove")
 @_task_argument
 @options.kit_option
-@_reason_option
+@options.reason_option
 @options.json_option
 def remove_schema(task: str, kit_path: Path, reason: str, as_json: bool) -> None:
     """Remove the schema of TASK. Unless schemas are required, sites then upload what it held back."""
@@ -109,7 +108,7 @@ def remove_schema(task: str, kit_path: Path, reason: str, as_json: bool) -> None
 @command.command("policy")
 @click.argument("policy", type=click.Choice(["required", "optional"]))
 @options.kit_option
-@_reason_option
+@options.reason_option
 @options.json_option
 def set_policy(policy: str, kit_path: Path, reason: str, as_json: bool) -> None:
     """State whether every task needs a schema, so that a misspelled task cannot bypass one."""
