@@ -1,0 +1,71 @@
+import json
+
+import pytest
+
+from replayhub import NotFoundError
+from replayhub.site.egress import PAGE_ENTRY_COUNT
+from replayhub.transport.messages.safety import SetSchema
+from tests.harness import create_arrays, publish_saved, run_cli, wait_until
+from tests.safety.test_schemas import COLUMNS, count_uploads, create_forbidden_arrays
+
+
+def discard_entries(network, *arguments, expected_exit_code):
+    options = "--yes", "--json", "--kit", network.get_agent_kit()
+    return json.loads(run_cli("outbox", "discard", *arguments, *options, expected_exit_code=expected_exit_code).stdout)
+
+
+def isolate_site(network):
+    network.partition_nodes(network.sites)
+    wait_until(lambda: not any(link.is_up for link in network.sites[0].get_status().links))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_an_unsent_entry_needs_a_prune_only_after_a_restart(start_network, restarts):
+    network = start_network(2, 1, use_proxy=True)
+    site, agent = network.sites[0], network.open_agent("writer")
+    isolate_site(network)
+    receipt = agent.publish(create_forbidden_arrays(), "liver")
+    network.hubs[0].channel.call(SetSchema("liver", COLUMNS))
+    if restarts:
+        site.kill()
+        site.start()
+    network.heal_links()
+    wait_until(lambda: site.get_status().held_count == 1)
+    unconfirmed = run_cli("outbox", "discard", "--all", "--kit", network.get_agent_kit(), expected_exit_code=1)
+    assert "--yes" in unconfirmed.stderr
+    assert discard_entries(network, "--task", "spleen", expected_exit_code=0)["discarded_ids"] == []
+
+    result = discard_entries(network, "--held", expected_exit_code=int(restarts))
+    assert result == {"discarded_ids": [receipt.segment_id], "needs_prune_ids": [receipt.segment_id] * restarts}
+    with pytest.raises(NotFoundError, match="discarded"):
+        receipt.wait()
+    assert count_uploads(network) == 0
+    network.hubs[0].channel.call(SetSchema("liver", {}))
+    site.restart()
+    network.wait_until_listed(publish_saved(agent))
+    assert site.find_segment_files(receipt.segment_id) == []
+
+
+def test_saved_and_partly_sent_segments_need_a_prune(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    agent, arrays = network.open_agent("writer"), create_arrays(20_000_000)
+    (saved_id,) = publish_saved(agent)
+    network.throttle_links(network.sites, network.hubs, 100_000)
+    sent_id = agent.publish(arrays, "liver").segment_id
+    wait_until(lambda: any(hub.list_temporary_files() for hub in network.hubs))
+    result = discard_entries(network, saved_id, sent_id, expected_exit_code=1)
+    assert result == {"discarded_ids": [sent_id], "needs_prune_ids": sorted([saved_id, sent_id])}
+
+    network.heal_links()
+    agent.publish(arrays, "liver").wait()
+
+
+def test_listing_spans_pages(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    agent = network.open_agent("writer")
+    isolate_site(network)
+    expected_ids = sorted(agent.publish(create_arrays(), "liver").segment_id for _ in range(PAGE_ENTRY_COUNT + 1))
+    lines = run_cli("outbox", "list", "--kit", network.get_agent_kit()).stdout.splitlines()
+    assert sorted(line.split()[0] for line in lines[1:]) == expected_ids
+    assert discard_entries(network, "--agent", "writer", expected_exit_code=0)["discarded_ids"] == expected_ids
+    assert network.sites[0].get_status().outbox_bytes == 0
