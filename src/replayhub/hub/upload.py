@@ -1,6 +1,5 @@
 """The two-hub upload (P1, R4)."""
 
-import contextlib
 from collections.abc import AsyncIterable
 
 import msgspec
@@ -10,9 +9,9 @@ from replayhub.errors import UnavailableError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
-from replayhub.node.hedging import TransferHedger
+from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
-from replayhub.store.files import IncomingSegment
+from replayhub.store.files import UPLOAD_CHUNK_BYTES, IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload, UploadResult
 
@@ -22,7 +21,6 @@ class UploadReceiver:
         self._node = node
         self._replicas = replicas
         self._author = author
-        self._hedger = TransferHedger(delay_factor=0.5)  # Sooner than the site, whose hedge costs its slower link.
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
@@ -41,15 +39,9 @@ class UploadReceiver:
         return UploadResult("stored")
 
     async def _forward(self, incoming: IncomingSegment, upload: Upload) -> None:
-        async def send_copy(link: HubLink) -> None:
-            with incoming.open_follower() as follow_chunks:
-                async with contextlib.aclosing(follow_chunks(0, upload.size)) as chunks:
-                    await link.channel.put_segment(msgspec.structs.replace(upload, is_replica=True), chunks)
-
-        # While the site is still sending, a long transfer says nothing about the peer.
-        await self._hedger.run_upload(
-            send_copy, lambda: self._list_peers(upload.id), upload.size, lambda: incoming.received_bytes == upload.size
-        )
+        second_copy = msgspec.structs.replace(upload, is_replica=True)
+        with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
+            await upload_hedged(second_copy, follow_chunks, lambda: self._list_peers(upload.id), self._node.throughput)
 
     def _list_peers(self, segment_id: str) -> list[HubLink]:
         return [link for link in self._node.list_sources(segment_id) if link.is_accepting]

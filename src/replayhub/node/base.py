@@ -18,6 +18,7 @@ from replayhub.node.environment import Environment
 from replayhub.node.fetcher import SegmentFetcher
 from replayhub.node.follower import CatalogFollower
 from replayhub.node.links import HubLink, HubLinks
+from replayhub.node.progress import ThroughputMonitor
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
 from replayhub.store.volume import QUARANTINE
@@ -56,7 +57,8 @@ class Node(abc.ABC):
         self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking)
         cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking)
         self.cache = SegmentCache(cache_files, self.get_cache_capacity, self.catalog.check_not_pruned)
-        self.fetcher = SegmentFetcher(self.catalog, self.cache, self.list_sources, self.start_task)
+        self.throughput = ThroughputMonitor()
+        self.fetcher = SegmentFetcher(self.catalog, self.cache, self.throughput, self.list_sources, self.start_task)
         self.catalog.prune_listeners.append(self._discard_cached_on_commit)
         self._has_new_prunes = asyncio.Event()
         self._task_group: asyncio.TaskGroup | None = None

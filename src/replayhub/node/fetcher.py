@@ -2,25 +2,56 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
-from collections.abc import AsyncGenerator, Callable, Coroutine
+from collections import deque
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine
+from dataclasses import dataclass, field
 from typing import Any
 
 from replayhub.catalog.catalog import Catalog
-from replayhub.concurrency import RateLimiter
-from replayhub.errors import InvalidRequestError, NotFoundError, ReplayHubError, UnavailableError, UnreachableError
-from replayhub.node.hedging import TransferHedger
+from replayhub.concurrency import RateLimiter, Signal, cancel_tasks
+from replayhub.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    ReplayHubError,
+    SegmentPrunedError,
+    UnavailableError,
+    UnreachableError,
+)
+from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
+from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
 from replayhub.node.throughput import DownloadMeter
 from replayhub.store.cache import SegmentCache
+from replayhub.store.files import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.replication import ReportCorruption
-from replayhub.transport.service import Download
 
 logger = logging.getLogger(__name__)
 
 TYPICAL_SEGMENT_BYTES = 40_000_000
+
+
+class _OverdueError(UnreachableError):
+    """A hub missed its progress deadline."""
+
+
+@dataclass
+class _PartialDownload:
+    """The bytes received so far. Every hub has the same bytes for an ID, so any hub can supply the remainder."""
+
+    id: str
+    incoming: IncomingSegment | None = None
+    senders: dict[HubLink, None] = field(default_factory=dict)
+    resources: contextlib.AsyncExitStack = field(default_factory=contextlib.AsyncExitStack)
+
+    @property
+    def offset(self) -> int:
+        return self.incoming.received_bytes if self.incoming else 0
+
+    async def reset(self) -> None:
+        self.incoming, self.senders = None, {}
+        await self.resources.aclose()
 
 
 class SegmentFetcher:
@@ -28,6 +59,7 @@ class SegmentFetcher:
         self,
         catalog: Catalog,
         cache: SegmentCache,
+        throughput: ThroughputMonitor,
         list_sources: Callable[[str], list[HubLink]],
         start_task: Callable[[Coroutine[Any, Any, Any]], "asyncio.Task[Any]"],
     ) -> None:
@@ -38,68 +70,119 @@ class SegmentFetcher:
         self._cache = cache
         self._list_sources = list_sources
         self._start_task = start_task
-        self._hedger = TransferHedger()
-        self._downloads: dict[str, asyncio.Task[ReplayHubError | None]] = {}
+        self._throughput = throughput
+        self._downloads: dict[str, tuple[_PartialDownload, asyncio.Task[ReplayHubError | None]]] = {}
+        self._changed = Signal()
 
     async def fetch_segment(self, segment_id: str) -> None:
         """Return once the cache holds the verified segment. A cancelled caller leaves the download running."""
-        if self._cache.is_ready(segment_id):
-            return
-        if segment_id not in self._downloads:
-            self._downloads[segment_id] = self._start_task(self._fill_cache(segment_id))
-        if error := await asyncio.shield(self._downloads[segment_id]):
-            raise error
+        if not self._cache.is_ready(segment_id):
+            _, task = self._start_download(segment_id)
+            if error := await asyncio.shield(task):
+                raise error
 
-    async def _fill_cache(self, segment_id: str) -> ReplayHubError | None:
+    async def join_download(self, segment_id: str) -> IncomingSegment | None:
+        """Like `fetch_segment`, but return the transfer as soon as there is one. None means that the cache is ready."""
+        if self._cache.is_ready(segment_id):
+            return None
+        partial, task = self._start_download(segment_id)
+        await self._changed.wait_until(lambda: partial.incoming or task.done())
+        if task.done() and (error := task.result()):
+            raise error
+        return partial.incoming
+
+    def _start_download(self, segment_id: str) -> tuple[_PartialDownload, "asyncio.Task[ReplayHubError | None]"]:
+        if segment_id not in self._downloads:
+            partial = _PartialDownload(segment_id)
+            task = self._start_task(self._fill_cache(partial))
+            task.add_done_callback(lambda _task: self._changed.notify())
+            self._downloads[segment_id] = partial, task
+        return self._downloads[segment_id]
+
+    async def _fill_cache(self, partial: _PartialDownload) -> ReplayHubError | None:
         add = None
         try:
-            add = self._catalog.get_add(segment_id)
-            if not await self._cache.verify_entry(segment_id):
-                download_from = functools.partial(self._download_segment, segment_id)
-                size = add.size if add else TYPICAL_SEGMENT_BYTES
-                await self._hedger.run_transfer(download_from, self._list_sources(segment_id), size)
+            add = self._catalog.get_add(partial.id)
+            if not await self._cache.verify_entry(partial.id):
+                await self._try_sources(partial, add.size if add else TYPICAL_SEGMENT_BYTES)
         except NotFoundError:
             if add:
-                return UnavailableError(f"No reachable hub holds segment {segment_id}.")
-            return NotFoundError(f"There is no segment {segment_id}.")
+                return UnavailableError(f"No reachable hub holds segment {partial.id}.")
+            return NotFoundError(f"There is no segment {partial.id}.")
         except ReplayHubError as error:
             return error
         finally:
-            del self._downloads[segment_id]
+            await partial.reset()
+            del self._downloads[partial.id]
         return None
 
-    async def _download_segment(self, segment_id: str, link: HubLink) -> None:
-        try:
-            async with link.channel.get_segment(segment_id) as download:
-                await self._cache.make_room(download.size)
-                async with (
-                    self._cache.files.create_incoming(segment_id, download.size) as incoming,
-                    contextlib.aclosing(self._read_resumably(segment_id, link, download)) as chunks,
-                ):
-                    await self._cache.make_room(0)  # Concurrent downloads may have counted on the same room.
-                    await incoming.receive(chunks)
-                    await self._cache.insert(incoming)
-        except InvalidRequestError as error:
-            logger.warning("Hub %s sent damaged bytes for segment %s: %s", link.name, segment_id, error)
-            self._start_task(call_each([link], ReportCorruption(segment_id)))
-            raise UnavailableError(f"Hub {link.name} sent damaged bytes for segment {segment_id}.") from error
+    async def _try_sources(self, partial: _PartialDownload, size: int) -> None:
+        """Use one hub at a time, so that no byte is downloaded twice. A slow hub is tried again after the others."""
+        queue = deque(self._list_sources(partial.id))
+        slow_links: set[HubLink] = set()
+        errors: list[ReplayHubError] = []
+        while queue:
+            link, start_offset = queue.popleft(), partial.offset
+            try:
+                return await self._download_from(
+                    link, partial, size, may_abandon=bool(queue) and link not in slow_links
+                )
+            except SegmentPrunedError:
+                raise
+            except _OverdueError:
+                slow_links.add(link)
+                queue.append(link)
+            except ReplayHubError as error:
+                errors.append(error)
+                if isinstance(error, UnreachableError) and start_offset < partial.offset < size:
+                    queue.appendleft(link)
+            if partial.incoming and not partial.incoming.is_resumable:
+                await partial.reset()
+        raise select_error(errors)
 
-    async def _read_resumably(self, segment_id: str, link: HubLink, download: Download) -> AsyncGenerator[Chunk, None]:
-        """Yield the segment's bytes. After an interruption that followed some progress, request the remainder."""
-        size, offset = download.size, 0
-        async with contextlib.AsyncExitStack() as resumed, self.meter.measure_transfer():
-            while offset < size:
-                start_offset = offset
-                with contextlib.suppress(UnreachableError):
-                    async for chunk in download.chunks:
-                        offset += len(chunk)
-                        self.downloaded_bytes += len(chunk)
-                        self.meter.record_bytes(len(chunk))
-                        yield chunk
-                        if self.rate_limiter:
-                            await self.rate_limiter.consume(len(chunk))
-                if offset == start_offset:
-                    raise UnreachableError(f"Hub {link.name} stopped sending segment {segment_id} at byte {offset}.")
-                if offset < size:
-                    await resumed.aclose()
-                    download = await resumed.enter_async_context(link.channel.get_segment(segment_id, offset))
+    async def _download_from(self, link: HubLink, partial: _PartialDownload, size: int, *, may_abandon: bool) -> None:
+        with self._throughput.track_transfer(link, size - partial.offset) as deadline:
+            task = asyncio.create_task(self._receive_remainder(link, partial, deadline))
+            try:
+                while not task.done():
+                    if may_abandon and deadline.is_overdue and partial.offset < size:
+                        raise _OverdueError(f"Hub {link.name} is too slow.")
+                    await asyncio.wait([task], timeout=CHECK_INTERVAL_SECONDS)
+            finally:
+                await cancel_tasks([task])
+            task.result()
+
+    async def _receive_remainder(self, link: HubLink, partial: _PartialDownload, deadline: ProgressDeadline) -> None:
+        async with link.channel.get_segment(partial.id, partial.offset) as download:
+            partial.senders[link] = None
+            try:
+                if partial.incoming is None:
+                    await self._cache.make_room(download.size)
+                    creation = self._cache.files.create_incoming(partial.id, download.size)
+                    partial.incoming = await partial.resources.enter_async_context(creation)
+                    self._changed.notify()
+                    await self._cache.make_room(0)  # Concurrent downloads may have counted on the same room.
+                async with (
+                    self.meter.measure_transfer(),
+                    contextlib.aclosing(self._meter_chunks(download.chunks, deadline)) as chunks,
+                ):
+                    await partial.incoming.receive(chunks)
+            except InvalidRequestError as error:
+                names = " or ".join(sender.name for sender in partial.senders)
+                logger.warning("Hub %s sent damaged bytes for segment %s: %s", names, partial.id, error)
+                self._start_task(call_each(partial.senders, ReportCorruption(partial.id)))
+                await partial.reset()
+                raise UnavailableError(f"Hub {names} sent damaged bytes for segment {partial.id}.") from error
+        await self._cache.insert(partial.incoming)
+
+    async def _meter_chunks(
+        self, chunks: AsyncIterator[Chunk], deadline: ProgressDeadline
+    ) -> AsyncGenerator[Chunk, None]:
+        async for chunk in chunks:
+            self.downloaded_bytes += len(chunk)
+            self.meter.record_bytes(len(chunk))
+            deadline.record_progress(len(chunk))
+            with deadline.pause():  # A wait for this node's disk or rate limit says nothing about the hub.
+                yield chunk
+                if self.rate_limiter:
+                    await self.rate_limiter.consume(len(chunk))

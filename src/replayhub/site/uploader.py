@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Iterator
+from collections.abc import AsyncGenerator, Iterator
 
 from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.base import Node
-from replayhub.node.hedging import TransferHedger
+from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
+from replayhub.node.progress import ThroughputMonitor
 from replayhub.site.egress import Egress
 from replayhub.site.outbox import Outbox
-from replayhub.store.files import ChunkReader, IncomingSegment
+from replayhub.store.files import UPLOAD_CHUNK_BYTES, ChunkReader, IncomingSegment
+from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload
 
 logger = logging.getLogger(__name__)
@@ -28,7 +30,7 @@ class Uploader:
         self._egress = egress
         self._node = node
         self._outbox = outbox
-        self._hedger = TransferHedger()
+        self._throughput = ThroughputMonitor(prior=node.throughput)  # The uplink may be slower than the downlink.
         self._active_ids: set[str] = set()
         self._retry_seconds = FIRST_RETRY_SECONDS
 
@@ -38,7 +40,7 @@ class Uploader:
 
     def _find_arrival(self) -> IncomingSegment | None:
         """Return a publication in progress that can be uploaded without overtaking a queued segment."""
-        if not self._outbox.entries.keys() <= self._active_ids | self._egress.held_ids:
+        if len(self._active_ids) >= UPLOAD_CONCURRENCY or self._find_next():
             return None
         return next((incoming for incoming in self._outbox.arrivals if incoming.id not in self._active_ids), None)
 
@@ -73,7 +75,7 @@ class Uploader:
         self._active_ids.add(upload.id)
         try:
             await incoming.wait_until_readable(0)
-            with incoming.open_follower() as follow_chunks:
+            with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
                 await self._save_segment(upload, follow_chunks)
             # P1: "saved" rests on the two hubs' own hashes and syncs, so it may precede the sync of the outbox file.
             await incoming.wait_until_closed()
@@ -94,13 +96,12 @@ class Uploader:
             yield functools.partial(files.read_chunks, file)
 
     async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
-        async def send_segment(link: HubLink) -> None:
+        def start_transmission(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             self._egress.record_transmission(upload.id)
-            async with contextlib.aclosing(read_chunks(0, upload.size)) as chunks:
-                await link.channel.put_segment(upload, chunks)
+            return read_chunks(start, stop)
 
         await self._egress.check_upload(upload, read_chunks)
-        await self._hedger.run_upload(send_segment, lambda: self._list_hubs(upload.id), upload.size)
+        await upload_hedged(upload, start_transmission, lambda: self._list_hubs(upload.id), self._throughput)
 
     async def _postpone(self, upload: Upload, error: ReplayHubError) -> None:
         logger.warning("Segment %s is not saved yet, and will be retried: %s", upload.id, error)

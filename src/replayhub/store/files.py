@@ -12,6 +12,7 @@ from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.volume import Chunk, ReadableFile, TemporaryFile, Volume
 
 READ_CHUNK_BYTES = 256 * 1024
+UPLOAD_CHUNK_BYTES = 2 * 1024 * 1024  # Each costs a round trip between the event loop and the HTTP client's threads.
 WRITE_BATCH_BYTES = 1024 * 1024
 VERIFY_CHUNK_BYTES = 2 * 1024 * 1024
 CATALOG_RESERVE_BYTES = 64 * 1024 * 1024
@@ -48,9 +49,11 @@ class SegmentFiles:
             if created:
                 await self.run_blocking(created[0].close)
 
-    async def read_chunks(self, file: ReadableFile, start: int, stop: int) -> AsyncGenerator[Chunk, None]:
+    async def read_chunks(
+        self, file: ReadableFile, start: int, stop: int, chunk_bytes: int = READ_CHUNK_BYTES
+    ) -> AsyncGenerator[Chunk, None]:
         while start < stop:
-            length = min(READ_CHUNK_BYTES, stop - start)
+            length = min(chunk_bytes, stop - start)
             chunk = file.read_cached(start, length) or await self.run_blocking(
                 functools.partial(file.read, start, length)
             )
@@ -93,9 +96,15 @@ class IncomingSegment:
         self._verifier = verifier
         self._batch: list[Chunk] = []  # Received, and not written yet.
         self._batch_offset = 0
+        self._written_bytes = 0
         self._readable_bytes = 0
         self._is_closed = False
         self._progress = Signal()
+
+    @property
+    def is_resumable(self) -> bool:
+        """Whether bytes are missing and no write has failed."""
+        return self._written_bytes == self._batch_offset and self.received_bytes < self.size
 
     def close(self) -> None:
         self._is_closed = True
@@ -111,7 +120,7 @@ class IncomingSegment:
     async def receive(self, chunks: AsyncIterable[Chunk]) -> None:
         """Write and verify `chunks`. One batch is hashed and written while the next one arrives.
 
-        After a cancellation or an exception of `chunks`, another call may continue at `received_bytes`.
+        After an interruption, another call may continue at `received_bytes` if `is_resumable`.
         """
         write: asyncio.Task[None] | None = None
         try:
@@ -139,6 +148,7 @@ class IncomingSegment:
             self._file.append(data)
 
         await self._files.run_blocking(hash_and_append)
+        self._written_bytes = stop
         if stop == self.size:
             self._verifier.finish()  # R7: a follower gets the last bytes only if the whole segment is correct.
         if self._verifier.header:
@@ -152,13 +162,13 @@ class IncomingSegment:
             raise UnavailableError(f"The transfer of segment {self.id} was aborted at byte {self._readable_bytes}.")
 
     @contextlib.contextmanager
-    def open_follower(self) -> Iterator[ChunkReader]:
+    def open_follower(self, chunk_bytes: int = READ_CHUNK_BYTES) -> Iterator[ChunkReader]:
         """Read the bytes as they arrive. A follower does not slow the transfer, and may outlive it."""
 
         async def follow_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             while start < stop:
                 await self.wait_until_readable(start)
-                async for chunk in self._files.read_chunks(file, start, min(stop, self._readable_bytes)):
+                async for chunk in self._files.read_chunks(file, start, min(stop, self._readable_bytes), chunk_bytes):
                     start += len(chunk)
                     yield chunk
 
