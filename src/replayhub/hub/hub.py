@@ -202,7 +202,8 @@ class Hub(Node):
             self.check_ready()
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
-        async with pool.admit(principal.name), self.open_segment_file(segment_id, may_fetch=not is_peer) as source:
+        opening = self.open_segment_file(segment_id, may_fetch=not is_peer, may_relay=principal.role == "site")
+        async with pool.admit(principal.name), opening as source:
             yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
 
     async def _handle_get_status(self, principal: Principal, _request: status.GetStatus) -> status.HubStatus:

@@ -129,12 +129,22 @@ class Node(abc.ABC):
         return cast("R", await route.handle(principal, request))
 
     @contextlib.asynccontextmanager
-    async def open_segment_file(self, segment_id: str, *, may_fetch: bool) -> AsyncIterator[SegmentSource]:
-        """Open the durable or the cached file of a segment. With `may_fetch`, download it first if there is none."""
+    async def open_segment_file(
+        self, segment_id: str, *, may_fetch: bool, may_relay: bool = False
+    ) -> AsyncIterator[SegmentSource]:
+        """Open the durable or the cached file of a segment. With `may_fetch`, download it first if there is none.
+
+        With `may_relay` too, read it during that download. R7: the reader must verify the hash itself.
+        """
         self.catalog.check_not_pruned(segment_id)
         file = self.durable_files.volume.open_file(segment_id)
         if file is None:
             with self.cache.pin(segment_id):
+                if may_relay and (incoming := await self.fetcher.join_download(segment_id)):
+                    self.catalog.check_not_pruned(segment_id)
+                    with incoming.open_follower() as follow_chunks:
+                        yield SegmentSource(incoming.size, follow_chunks)
+                    return
                 if may_fetch:
                     await self.fetcher.fetch_segment(segment_id)
                 is_cached = self.cache.is_ready(segment_id) or await self.cache.verify_entry(segment_id)
