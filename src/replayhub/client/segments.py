@@ -61,7 +61,9 @@ def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: 
                 is_mapped = entry.size >= MIN_MAPPED_BYTES
                 data = _map_file(file, entry.size) if is_mapped else memoryview(file.readall())
                 # R7: the site verified the pages in memory. What is read back from the disk may differ from them.
-                if (is_mapped and _is_in_page_cache(data)) or blake3(data).hexdigest() == entry.id:
+                # Unless the caller owns the file, Linux reports every page as cached.
+                is_owner = status.st_uid == os.geteuid()
+                if (is_mapped and is_owner and _is_in_page_cache(data)) or blake3(data).hexdigest() == entry.id:
                     return data
     return download_segment(channel, entry.id, timeout_seconds)
 

@@ -39,7 +39,7 @@ class DataDirectory:
                 f"The data directory {path} is missing or empty. If its disk is not mounted, mount it. "
                 "If the data is lost, start with --rebuild to recover from the hubs."
             )
-        path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        path.mkdir(mode=0o710, parents=True, exist_ok=True)  # Agents in the site's group open segment files by path.
         self._identity = self._open_file("identity")
         try:
             fcntl.flock(self._identity, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -61,6 +61,7 @@ class DiskTemporaryFile(DiskFile):
     def __init__(self, volume: "DiskVolume") -> None:
         descriptor, path = tempfile.mkstemp(dir=volume.root / "tmp")
         super().__init__(io.FileIO(descriptor, "r+"))
+        os.fchmod(descriptor, 0o640)  # Agents in the site's group map the file.
         self._volume = volume
         self._temporary_path: Path | None = Path(path)
 
