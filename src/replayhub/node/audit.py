@@ -156,7 +156,7 @@ class CatalogAuditor:
             remote_hashes = (await call_each([link], request)).get(link.name)
             if remote_hashes is None or len(remote_hashes) != len(level):
                 return []
-            pairs = zip(level, compute_range_hashes(self._catalog, request), remote_hashes, strict=True)
+            pairs = zip(level, await compute_range_hashes(self._catalog, request), remote_hashes, strict=True)
             differing = [span for span, local_hash, remote_hash in pairs if local_hash != remote_hash]
             dots += [Dot(stream, first) for first, last in differing if first == last]
             level = [child for first, last in differing if first < last for child in _split_range(first, last)]
