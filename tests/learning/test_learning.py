@@ -3,10 +3,11 @@ import itertools
 import numpy as np
 import pytest
 
+from replayhub import ReplayBuffer
 from replayhub.learning.agent_loop import AgentLoop
 from replayhub.learning.episodes import MAX_STEP_COUNT, collect_episodes
 from replayhub.learning.q_learner import INPUT_SIZE, QLearner
-from replayhub.learning.tasks import CROP_SHAPE, TASKS, VOLUME_SIZE, LandmarkVolumes
+from replayhub.learning.tasks import CROP_SHAPE, TASKS, VOLUME_SIZE, LandmarkVolumes, SiteDataset
 
 
 @pytest.fixture
@@ -60,14 +61,15 @@ def test_gradient_matches_finite_differences_of_the_huber_loss():
 
 def test_a_task_is_learned_only_once_its_experience_is_shared():
     own_task, other_task = TASKS[:2]
-    loop, peer = (AgentLoop(None, "site-1", 45, seed) for seed in range(2))
+    loop, peer = (AgentLoop(None, ReplayBuffer(8_000_000), seed) for seed in range(2))
+    dataset = SiteDataset(1)
     for index in range(2):
-        loop.buffer.add_segment(f"own-{index}", own_task, "site-1", loop.collect_experience(own_task))
+        loop.buffer.add_arrays(f"own-{index}", own_task, "site-1", loop.collect_experience(dataset, own_task))
         loop.train_learner()
-    assert loop.measure_errors()[own_task] < 2
-    assert loop.measure_errors()[other_task] > 10
+    assert loop.measure_errors(dataset)[own_task] < 2
+    assert loop.measure_errors(dataset)[other_task] > 10
     for index in range(2):
-        loop.buffer.add_segment(f"shared-{index}", other_task, "site-2", peer.collect_experience(other_task))
+        loop.buffer.add_arrays(f"shared-{index}", other_task, "site-2", peer.collect_experience(dataset, other_task))
         loop.train_learner()
-    assert loop.measure_errors()[own_task] < 2
-    assert loop.measure_errors()[other_task] < 2
+    assert loop.measure_errors(dataset)[own_task] < 2
+    assert loop.measure_errors(dataset)[other_task] < 2

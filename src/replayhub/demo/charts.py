@@ -6,7 +6,7 @@ from html import escape
 
 SERIES_COLORS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#1c2430")  # Safe for color vision deficiencies.
 WIDTH, HEIGHT = 860, 330
-LEFT, RIGHT, TOP, BOTTOM = 50, 740, 50, 300
+LEFT, RIGHT, TOP, BOTTOM = 50, 740, 62, 300
 
 Points = Iterable[tuple[float, float]]
 

@@ -1,0 +1,71 @@
+import os
+import pickle
+import re
+import runpy
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from replayhub.learning.tasks import TASKS
+from tests.harness import get_sorted_ids, publish_saved, pull_segments, wait_until
+
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
+
+
+def run_example(name, *arguments):
+    command = [sys.executable if name.endswith(".py") else "bash", EXAMPLES_DIRECTORY / name, *arguments]
+    search_path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    variables = os.environ | {"PATH": search_path, "no_proxy": "127.0.0.1", "OPENBLAS_NUM_THREADS": "1"}
+    return subprocess.run(command, env=variables, stdout=subprocess.PIPE, text=True, check=True).stdout
+
+
+def test_numpy_loop_resumes_to_the_same_weights_after_a_crash(start_network, tmp_path, monkeypatch):
+    network = start_network(hub_count=2)
+    run_example(
+        "numpy_loop.py", network.get_agent_kit("site-2"), tmp_path / "peer", "--task", TASKS[1], "--rounds", "2"
+    )
+    wait_until(lambda: len(network.nodes["site-1"].list_segment_ids()) == 2)
+    train_agent = runpy.run_path(EXAMPLES_DIRECTORY / "numpy_loop.py")["train_agent"]
+    agent = network.open_agent("learner")
+    initial_cursor = agent.state_dict()
+    train_agent(agent, tmp_path / "expected", TASKS[0], 2)
+    agent.load_state_dict(initial_cursor)
+
+    for round_count in (1, 2):
+        with monkeypatch.context() as patch, pytest.raises(SystemExit):
+            patch.setitem(train_agent.__globals__, "save_checkpoint", lambda *_arguments: sys.exit())
+            train_agent(network.open_agent("learner"), tmp_path / "resumed", TASKS[0], round_count)
+        train_agent(network.open_agent("learner"), tmp_path / "resumed", TASKS[0], round_count)
+
+    expected, resumed = (pickle.loads((tmp_path / name).read_bytes()) for name in ("expected", "resumed"))
+    assert (resumed["model"], resumed["buffer"]) == (expected["model"], expected["buffer"])
+    assert len(resumed["buffer"]["segments"]) == 4
+    network.wait_until_listed([segment_id for segment_id, *_ in resumed["buffer"]["segments"]])
+
+
+def test_dqn_models_learn_the_volumes_of_both_sites(start_network):
+    pytest.importorskip("stable_baselines3")
+    network = start_network(hub_count=2)
+    output = run_example("dqn_two_sites.py", network.get_agent_kit("site-1"), network.get_agent_kit("site-2"))
+    results = re.findall(r"(\d+) transitions.*: ([\d.]+), ([\d.]+)", output)
+    assert len(results) == 2
+    for transition_count, *errors in results:
+        assert int(transition_count) > 4000  # Its own.
+        assert max(map(float, errors)) < 5  # An untrained model ends about 14 voxels away.
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+def test_curl_exchanges_segments_with_a_python_agent(start_network, tmp_path):
+    network, output_directory = start_network(hub_count=2, site_count=1), tmp_path / "pulled segments"
+    agent = network.open_agent("python")
+    segment_ids = publish_saved(agent, 3)
+    network.wait_until_listed(segment_ids)
+    outputs = [run_example("curl.sh", network.get_agent_kit(), "shell", output_directory) for _ in range(2)]
+    assert [output.count("pulled") for output in outputs] == [3, 0]
+    assert {path.stem: path.read_bytes() for path in output_directory.iterdir()} == {
+        segment_id: agent.create_reader().get_segment(segment_id).data for segment_id in segment_ids
+    }
+    assert get_sorted_ids(pull_segments(agent, 2)) == sorted(re.findall(r"saved (\w+)", "".join(outputs)))
