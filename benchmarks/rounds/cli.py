@@ -42,6 +42,8 @@ WORKLOAD_OPTIONS = [
         ("--probe-size", "probe_bytes", parse_size, "40MB", "Size of the plain TCP transfer."),
         ("--probe-interval", "probe_interval_seconds", parse_duration, "2s", "Time between plain TCP transfers."),
         ("--observed-sites", "observed_site_count", click.IntRange(min=0), 2, "Sites whose listing is polled."),
+        ("--hub-cache", "hub_cache_bytes", parse_size, None, "Overrides the hubs' cache size."),
+        ("--site-cache", "site_cache_bytes", parse_size, None, "Overrides the sites' cache size."),
         ("--seed", "seed", int, 1, "Determines the schedule, but not the payloads."),
     ]
 ]

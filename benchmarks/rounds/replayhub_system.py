@@ -51,6 +51,9 @@ class ReplayHubSystem:
             for site in plan.sites
         ]
         provision_network(network_directory, Inventory(hubs, sites))
+        for role, cache_bytes in (("hub", plan.workload.hub_cache_bytes), ("site", plan.workload.site_cache_bytes)):
+            for path in network_directory.glob(f"*/{role}.toml") if cache_bytes else ():
+                path.write_text(f'cache_size = "{cache_bytes} B"\n{path.read_text()}')
         for node in (*hubs, *sites):  # A node would treat a copied data directory as a restored disk.
             shutil.rmtree(NodeDirectory(network_directory / node.name).data_path)
 

@@ -26,6 +26,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     probe_interval_seconds: float
     observed_site_count: int
     seed: int
+    hub_cache_bytes: int | None = None
+    site_cache_bytes: int | None = None
 
     @property
     def load_seconds(self) -> float:
