@@ -61,6 +61,8 @@ class Learner:
             self._record_event("fence", start_time)
         else:
             self._record_event("fence", start_time, is_valid=False)
+            self._agent = None  # It may now be fenced itself. Replace it, so that the run continues.
+            self.restart_agent()
 
     def publish_segment(self, content_seed=None, size_bytes=None):
         """Publish new content, or that of `content_seed`, and return its ID."""

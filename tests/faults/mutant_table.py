@@ -44,14 +44,18 @@ def run_mutant(key, options):
         command += [f"--seed={options.seed}", f"--duration={options.duration}"]
         command += [f"--scenario={SCENARIOS_BY_RULE[rule]}"] * (rule in SCENARIOS_BY_RULE)
         command += ["--storage-cap"] * use_storage_cap
-        environment = os.environ if options.control else create_mutant_environment(key, directory)
+        try:
+            environment = os.environ if options.control else create_mutant_environment(key, directory)
+        except ValueError as error:
+            print(f"{key} was not run: {error}")
+            return []
         with subprocess.Popen(
             command, env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
         ) as process:
             while process.poll() is None:
                 if history_path.exists() and not use_storage_cap:  # A cap's prunes are all known only at the end.
                     check_names = find_violations(load_history(history_path)).keys() - FINAL_STATE_CHECKS
-                    if check_names - {"check_failures"}:
+                    if check_names - {"check_failures", "check_fencing"}:
                         process.send_signal(signal.SIGINT)
                         return sorted(check_names)
                 with contextlib.suppress(subprocess.TimeoutExpired):
