@@ -1,0 +1,72 @@
+"""replayhub with its default configuration, behind the same interface as the peers."""
+
+import functools
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.peers.http_client import HttpClient
+from benchmarks.peers.store import NODE_COUNT, TIMEOUT_SECONDS, Store
+from replayhub import Agent
+from replayhub.deployment.config import NodeDirectory
+from replayhub.deployment.inventory import create_local_inventory
+from replayhub.deployment.local_network import LocalNetwork
+from replayhub.deployment.provision import provision_network
+from replayhub.segment.encoding import decode_arrays
+from replayhub.transport.messages.base import SEGMENTS_PATH
+
+TASK = "benchmark"
+
+
+class TlsStore(Store):
+    def provision_nodes(self) -> HttpClient:
+        """Write credentials, and return a client with which site-1 reaches a server that has hub-1's certificate."""
+        inventory = create_local_inventory(NODE_COUNT, 1, self.base_port)
+        inventory.sites[0].preferred_hub = "hub-1"
+        provision_network(self.directory, inventory)
+        site = NodeDirectory(self.directory / "site-1")
+        url = f"https://127.0.0.1:{self.base_port}{SEGMENTS_PATH}"
+        return HttpClient(url, site.ca_path.read_text(), site.token_path.read_text().strip())
+
+
+class Hubs(TlsStore):
+    """A PUT to a hub, which answers once two hubs have verified and synced the segment and its catalog record."""
+
+    roles = ("hub",)
+
+    def start_nodes(self) -> HttpClient:
+        client = self.provision_nodes()
+        network = self.stack.enter_context(LocalNetwork(self.directory))
+        network.nodes = {name: node for name, node in network.nodes.items() if node.role in self.roles}
+        network.start_nodes()
+        self.process_ids = [node.process.pid for node in network.nodes.values()]
+        return client
+
+
+@dataclass(frozen=True)
+class PublishingClient(HttpClient):
+    kit_path: Path | None = None
+
+    @functools.cached_property
+    def _agent(self) -> Agent:
+        return Agent(f"agent-{os.getpid()}", self.kit_path)
+
+    def prepare_upload(self, object_id: str, data: bytes) -> Callable[[], str]:
+        agent, arrays = self._agent, decode_arrays(data)
+
+        def publish_segment() -> str:
+            receipt = agent.publish(arrays, TASK)
+            receipt.wait(TIMEOUT_SECONDS)
+            return receipt.segment_id
+
+        return publish_segment
+
+
+class HubsWithSite(Hubs):
+    """`publish` until "saved". It adds encoding, hashing and a third synced copy in the site's outbox."""
+
+    roles = ("hub", "site")
+
+    def start_nodes(self) -> PublishingClient:
+        return PublishingClient(**vars(super().start_nodes()), kit_path=self.directory / "site-1" / "agent.toml")

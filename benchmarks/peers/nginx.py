@@ -1,0 +1,57 @@
+"""nginx with TLS, as the limit of serving. Objects are written straight to its directory."""
+
+import os
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.peers.http_client import HttpClient
+from benchmarks.peers.hubs import TlsStore
+from benchmarks.peers.store import wait_for_port
+from replayhub.deployment.config import NodeDirectory
+
+CONFIG_TEMPLATE = """
+daemon off;
+user root;  # Ignored with a warning unless root starts nginx.
+worker_processes {worker_count};
+pid {directory}/nginx.pid;
+events {{}}
+http {{
+    access_log off;
+    output_buffers 1 256k;
+    keepalive_requests 1000000;
+    server {{
+        listen 127.0.0.1:{port} ssl reuseport;
+        ssl_certificate {hub.certificate_path};
+        ssl_certificate_key {hub.key_path};
+        ssl_protocols TLSv1.3;
+        ssl_buffer_size 256k;
+        location /v1/segments/ {{ alias {directory}/objects/; }}
+    }}
+}}
+"""
+
+
+@dataclass(frozen=True)
+class NginxClient(HttpClient):
+    directory: Path = Path()
+
+    def prepare_upload(self, object_id: str, data: bytes) -> Callable[[], str]:
+        (self.directory / object_id).write_bytes(data)
+        return lambda: object_id
+
+
+class Nginx(TlsStore):
+    def start_nodes(self) -> HttpClient:
+        client = self.provision_nodes()
+        config = CONFIG_TEMPLATE.format(
+            worker_count=len(os.sched_getaffinity(0)),
+            directory=self.directory,
+            port=self.base_port,
+            hub=NodeDirectory(self.directory / "hub-1"),
+        )
+        (config_path := self.directory / "nginx.conf").write_text(config)
+        self.start_process("nginx", "-e", "stderr", "-c", config_path)
+        wait_for_port(self.base_port)
+        (self.directory / "objects").mkdir()
+        return NginxClient(**vars(client), directory=self.directory / "objects")

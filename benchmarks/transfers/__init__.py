@@ -1,0 +1,1 @@
+"""Saves and downloads of single objects, on replayhub and on its peers."""
