@@ -116,11 +116,6 @@ class SimulatedVolume:
             raise UnavailableError("A simulated fsync failed.")
         inode.is_synced = not inode.has_failed_sync
 
-    def sync_file(self, segment_id):
-        if segment_id not in self.directory.names:
-            raise UnavailableError("No such file.")
-        self.sync_inode(self.directory.names[segment_id])
-
     def sync_names(self, segment_ids):
         for segment_id in segment_ids:
             self.directory.synced_names.pop(segment_id, None)

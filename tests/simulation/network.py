@@ -62,8 +62,9 @@ class SimulatedChannel:
         request = copy_message(request, type(request))
 
         async def handle_call(node, principal):
+            self._world.oracle.observe_message(request)
             response = await node.handle_request(principal, request)
-            self._world.oracle.observe_response(principal, request, response)
+            self._world.oracle.observe_message(response)
             return copy_message(response, get_response_type(type(request)))
 
         return await self._exchange(handle_call, timeout_seconds)

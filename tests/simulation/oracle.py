@@ -6,7 +6,7 @@ from replayhub.catalog.records import Kind, Prune, decode_add, get_kind
 from replayhub.catalog.view import CatalogDamagedError
 from replayhub.hub.capacity import compute_home_limits
 from replayhub.hub.placement import Placement
-from replayhub.transport.messages.sync import Sync
+from replayhub.transport.messages.sync import Sync, SyncResponse
 
 
 class ViolationError(AssertionError):
@@ -117,8 +117,8 @@ class Oracle:
         self.require(sum(pruned_sizes) - max(pruned_sizes) < excess_bytes, f"R10: {node.name} prunes beyond its excess")
         self.require(Kind.PRUNE not in map(get_kind, node.catalog.pending_heads), "R10: two prunes are outstanding")
 
-    def observe_response(self, _principal, request, response):
-        for run in [*request.runs, *response.runs] if isinstance(request, Sync) else []:
+    def observe_message(self, message):
+        for run in message.runs if isinstance(message, Sync | SyncResponse) else []:
             for sequence, body in enumerate(run.bodies, run.first_sequence):
                 self._observe_record((run.stream, sequence), body)
 

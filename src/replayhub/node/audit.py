@@ -123,8 +123,8 @@ class CatalogAuditor:
     async def repair_damaged_rows(self) -> None:
         """Replace a batch of the rows that failed their checksum, from the first hubs that have them."""
         catalog = self._catalog
-        links = self._links.list_reachable()
-        for link in self._generator.sample(links, len(links)):
+        links = list(self._links)  # Not only those that are up: a damaged row can be why every sync fails.
+        for link in sorted(self._generator.sample(links, len(links)), key=lambda link: not link.is_up):
             dots = [catalog.get_dot(position) for position in catalog.damaged_positions[:REPAIR_BATCH_SIZE]]
             if not dots:
                 return

@@ -110,15 +110,11 @@ class SegmentCache:
     async def move_in(self, segment_id: str, source: Volume) -> None:
         """Take over a file that `source` no longer needs."""
         async with self._locks.hold(segment_id):
-            await self.files.run_blocking(lambda: source.move_file(segment_id, self._volume))
-            with contextlib.suppress(ReplayHubError):
-                self._insert_entry(segment_id, is_verified=False)
-
-    async def move_out(self, segment_id: str, destination: Volume) -> None:
-        async with self._locks.hold(segment_id):
-            if self.is_ready(segment_id):
-                await self.files.run_blocking(lambda: self._volume.move_file(segment_id, destination))
-                self._remove_entry(segment_id)
+            try:
+                await self.files.run_blocking(lambda: source.move_file(segment_id, self._volume))
+            finally:  # A cancelled move still completes.
+                with contextlib.suppress(ReplayHubError):
+                    self._insert_entry(segment_id, is_verified=False)
 
     def discard(self, segment_ids: Iterable[str]) -> None:
         """Stop serving `segment_ids` now. Their files are deleted in the background."""

@@ -151,10 +151,6 @@ class DiskVolume:
         return sorted(path.name for path in (self.root / shard).glob(pattern) if is_segment_id(path.name))
 
     @translate_os_errors()
-    def sync_file(self, segment_id: str) -> None:
-        sync_path(self.get_path(segment_id))
-
-    @translate_os_errors()
     def sync_names(self, segment_ids: Iterable[str]) -> None:
         for segment_id in {segment_id[:2]: segment_id for segment_id in segment_ids}.values():
             sync_path(Path(self.prepare_path(segment_id)).parent)

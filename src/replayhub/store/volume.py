@@ -57,8 +57,6 @@ class Volume(Protocol):
     def list_ids(self, shard: str) -> list[str]:
         """Return the IDs that start with `shard`, in order; for QUARANTINE, those of the quarantined files."""
 
-    def sync_file(self, segment_id: str) -> None: ...
-
     def sync_names(self, segment_ids: Iterable[str]) -> None:
         """Make the directory entries of `segment_ids`, or their absence, durable."""
 
