@@ -1,14 +1,13 @@
 """Admission pools and the chunk scheduler (R18), in simulated time."""
 
 import asyncio
-import contextlib
 import functools
 import random
 from collections import Counter
 
 import pytest
 
-from replayhub.concurrency import cancel_tasks, get_time
+from replayhub.concurrency import cancel_tasks
 from replayhub.errors import OverloadedError
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import MAX_PAUSED_FRACTION, ChunkScheduler

@@ -66,10 +66,10 @@ class ChunkScheduler:
                 await self._pause_for_uploads()
             for _ in range(min(CHUNKS_PER_ITERATION, len(self._queues))):
                 queue = self._queues.pop(client := next(iter(self._queues)))
-                if not (turn := queue.popleft()).cancelled():
-                    turn.set_result(None)
                 if queue:
-                    self._queues[client] = queue
+                    self._queues[client] = queue  # Even if it empties, so that the client keeps its rank as it writes.
+                    if not (turn := queue.popleft()).cancelled():
+                        turn.set_result(None)
             await asyncio.sleep(0)
 
     async def _pause_for_uploads(self) -> None:
