@@ -221,6 +221,7 @@ class Application:
         if method == "POST" and (request_type := self._request_types.get(path)):
             exchange.route = path.rpartition("/")[2]
             principal = self._service.authenticate(exchange.get_token())
+            principal.require_role(*self._service.routes[request_type].roles)  # Before the body is read.
             with self._limiter.admit_message(principal.name, exchange.get_max_message_size()):
                 request = await exchange.read_message(request_type)
                 response = await self._service.handle_request(principal, request)

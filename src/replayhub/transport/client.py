@@ -37,6 +37,13 @@ INACTIVITY_TIMEOUT_SECONDS = 30.0
 DOWNLOAD_CHUNK_BYTES = 512 * 1024
 MESSAGE_CHUNK_BYTES = 64 * 1024
 
+_PROXY_REMEDY = " The proxy refused the tunnel. Check the credentials in proxy_url, and that the hub's port is allowed."
+_REMEDIES = {  # By a part of the HTTP library's message.
+    "UnknownIssuer": " If a proxy terminates TLS, set ca_bundle (--ca-bundle when joining) to its CA certificate.",
+    "proxy authorization required": _PROXY_REMEDY,
+    "tunnel error: unsuccessful": _PROXY_REMEDY,
+}
+
 
 def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
     """Trust `trusted_pem` besides the system's roots. Without `proxy_url`, the standard proxy variables apply."""
@@ -66,7 +73,9 @@ def _translate_client_errors(url: str) -> Iterator[None]:
         raise UnreachableError(f"{url} did not answer in time.") from error
     except PyreqwestError as error:
         causes = getattr(error, "details", {}).get("causes")
-        raise UnreachableError(f"Cannot reach {url}: {causes[-1]['message'] if causes else error}.") from error
+        cause = causes[-1]["message"] if causes else str(error)
+        remedy = next((text for keyword, text in _REMEDIES.items() if keyword in cause), "")
+        raise UnreachableError(f"Cannot reach {url}: {cause}.{remedy}") from error
 
 
 class _RequestBody:
