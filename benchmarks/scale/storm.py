@@ -145,4 +145,6 @@ def run_scenario(
         with (
             ScaleNetwork(network_directory) if network_directory else create_network(scale, CREDENTIAL_COUNT) as network
         ):
+            if network_directory is None:
+                start_nodes(network.list_nodes("hub"))
             Storm(network, pool, duration_seconds, missed_count, segment_bytes).run_phases()
