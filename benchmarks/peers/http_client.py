@@ -1,6 +1,7 @@
 """The one HTTP client of all load generators. Sockets and TLS run in native code."""
 
 import functools
+import os
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import timedelta
@@ -26,7 +27,7 @@ def get_connection_pool(ca_certificate: str | None) -> SyncClient:
 class HttpClient:
     base_url: str
     ca_certificate: str | None = None
-    token: str | None = None
+    tokens: tuple[str, ...] = ()  # Each process uses one of them.
 
     def get_url(self, method: str, key: str) -> str:
         return self.base_url + key
@@ -54,4 +55,4 @@ class HttpClient:
 
     def _build_request(self, method: str, url: str) -> SyncRequestBuilder:
         builder = get_connection_pool(self.ca_certificate).request(method, url)
-        return builder.bearer_auth(self.token) if self.token else builder
+        return builder.bearer_auth(self.tokens[os.getpid() % len(self.tokens)]) if self.tokens else builder

@@ -17,28 +17,32 @@ from replayhub.segment.encoding import decode_arrays
 from replayhub.transport.messages.base import SEGMENTS_PATH
 
 TASK = "benchmark"
+SITE_COUNT = 40
 
 
 class TlsStore(Store):
     def provision_nodes(self) -> HttpClient:
-        """Write credentials, and return a client with which site-1 reaches a server that has hub-1's certificate."""
-        inventory = create_local_inventory(NODE_COUNT, 1, self.base_port)
+        """Write credentials, and return a client with which the sites reach a server that has hub-1's certificate."""
+        inventory = create_local_inventory(NODE_COUNT, SITE_COUNT, self.base_port)
         inventory.sites[0].preferred_hub = "hub-1"
         provision_network(self.directory, inventory)
-        site = NodeDirectory(self.directory / "site-1")
+        sites = [NodeDirectory(self.directory / site.name) for site in inventory.sites]
+        tokens = tuple(site.token_path.read_text().strip() for site in sites)
         url = f"https://127.0.0.1:{self.base_port}{SEGMENTS_PATH}"
-        return HttpClient(url, site.ca_path.read_text(), site.token_path.read_text().strip())
+        return HttpClient(url, sites[0].ca_path.read_text(), tokens)
 
 
 class Hubs(TlsStore):
     """A PUT to a hub, which answers once two hubs have verified and synced the segment and its catalog record."""
 
-    roles = ("hub",)
+    running_site: str | None = None
 
     def start_nodes(self) -> HttpClient:
         client = self.provision_nodes()
         network = self.stack.enter_context(LocalNetwork(self.directory))
-        network.nodes = {name: node for name, node in network.nodes.items() if node.role in self.roles}
+        network.nodes = {
+            name: node for name, node in network.nodes.items() if node.role == "hub" or name == self.running_site
+        }
         network.start_nodes()
         self.process_ids = [node.process.pid for node in network.nodes.values()]
         return client
@@ -66,7 +70,7 @@ class PublishingClient(HttpClient):
 class HubsWithSite(Hubs):
     """`publish` until "saved". It adds encoding, hashing and a third synced copy in the site's outbox."""
 
-    roles = ("hub", "site")
+    running_site = "site-1"
 
     def start_nodes(self) -> PublishingClient:
         return PublishingClient(**vars(super().start_nodes()), kit_path=self.directory / "site-1" / "agent.toml")

@@ -26,14 +26,15 @@ http {{
         ssl_certificate_key {hub.key_path};
         ssl_protocols TLSv1.3;
         ssl_buffer_size 256k;
-        location /v1/segments/ {{ alias {directory}/objects/; }}
+        location /healthz {{ return 200; }}
+        location /v1/segments/ {{ alias {object_directory}/; }}
     }}
 }}
 """
 
 
 @dataclass(frozen=True)
-class NginxClient(HttpClient):
+class FileServerClient(HttpClient):
     directory: Path = Path()
 
     def prepare_upload(self, object_id: str, data: bytes) -> Callable[[], str]:
@@ -41,17 +42,26 @@ class NginxClient(HttpClient):
         return lambda: object_id
 
 
-class Nginx(TlsStore):
+class FileServer(TlsStore):
     def start_nodes(self) -> HttpClient:
-        client = self.provision_nodes()
+        client = FileServerClient(**vars(self.provision_nodes()), directory=self.directory / "objects")
+        client.directory.mkdir()
+        self.start_server(client.directory, NodeDirectory(self.directory / "hub-1"))
+        wait_for_port(self.base_port)
+        return client
+
+    def start_server(self, object_directory: Path, hub: NodeDirectory) -> None:
+        raise NotImplementedError
+
+
+class Nginx(FileServer):
+    def start_server(self, object_directory: Path, hub: NodeDirectory) -> None:
         config = CONFIG_TEMPLATE.format(
             worker_count=len(os.sched_getaffinity(0)),
             directory=self.directory,
+            object_directory=object_directory,
             port=self.base_port,
-            hub=NodeDirectory(self.directory / "hub-1"),
+            hub=hub,
         )
         (config_path := self.directory / "nginx.conf").write_text(config)
         self.start_process("nginx", "-e", "stderr", "-c", config_path)
-        wait_for_port(self.base_port)
-        (self.directory / "objects").mkdir()
-        return NginxClient(**vars(client), directory=self.directory / "objects")

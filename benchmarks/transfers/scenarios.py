@@ -27,6 +27,7 @@ SAVES_PER_WRITER = 3
 SERVING_READER_COUNT = 32
 LOAD_SECONDS = 3.0
 RAMP_UP_SECONDS = 0.5
+PROBE_INTERVAL_SECONDS = 0.05
 
 # With 32 cores: 4 for each of the 3 nodes, 4 for the measured writer, and 16 for the other clients.
 _CORES = sorted(os.sched_getaffinity(0))
@@ -83,13 +84,22 @@ def measure_saves(store_type: type[Store], size: int, reader_count: int) -> Figu
 
 def measure_serving(store_type: type[Store], size: int) -> Figures:
     with run_store(store_type, SERVING_CORES) as (store, client):
+        probe = ClientResult()
         with run_readers(client, SERVING_READER_COUNT, save_sequentially(client, size).object_ids) as readers:
             start_time, start_cpu_seconds = time.monotonic(), store.get_cpu_seconds()
-            time.sleep(LOAD_SECONDS)
+            while time.monotonic() < start_time + LOAD_SECONDS:
+                time.sleep(PROBE_INTERVAL_SECONDS)
+                with probe.measure_request():
+                    client.send_request("GET", f"https://127.0.0.1:{store.base_port}/healthz")
         cpu_seconds = store.get_cpu_seconds() - start_cpu_seconds
     download_rate, reader_cores = compute_rates(readers, start_time, size)
     gigabytes = sum(len(reader.durations) for reader in readers) * size / 1e9
-    return {"Gbit/s": download_rate * 8 / 1000, "CPU s/GB": cpu_seconds / gigabytes, "reader cores": reader_cores}
+    return {
+        "Gbit/s": download_rate * 8 / 1000,
+        "CPU s/GB": cpu_seconds / gigabytes,
+        "small request ms": 1000 * statistics.median(probe.durations),
+        "reader cores": reader_cores,
+    }
 
 
 def measure_durable_writes(size: int) -> Figures:
