@@ -116,6 +116,7 @@ class Transfer:
     async def count_chunks(self, chunks: AsyncIterator[Chunk]) -> AsyncIterator[Chunk]:
         async for chunk in chunks:
             self.wire_bytes += len(chunk)
+            self.is_complete = self.wire_bytes == self.decoded_length  # An HTTP client stops at the Content-Length.
             yield chunk
         self.is_complete = True
 
