@@ -1,0 +1,64 @@
+"""The command `python -m benchmarks.interfaces`."""
+
+import functools
+import os
+import tempfile
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import click
+
+from benchmarks.interfaces.calls import CallTimer
+from benchmarks.peers.hubs import TASK
+from benchmarks.scale.history import write_home_replicas
+from benchmarks.scale.network import Scale, ScaleNetwork, create_network, get_status, wait_until
+from benchmarks.transfers.table import Figures, print_table, runs_option
+from replayhub.deployment.config import NodeDirectory
+from replayhub.units import parse_size
+
+HUB_COUNT = 6
+
+
+def start_with_history(network: ScaleNetwork, segment_count: int) -> None:
+    """Give every segment of the history two files. The sites list the history, and prefetch only new segments."""
+    hubs, sites = network.list_nodes("hub"), network.list_nodes("site")
+    names = [hub.name for hub in hubs]
+    with ProcessPoolExecutor(len(hubs)) as pool:
+        write_replicas = functools.partial(write_home_replicas, segment_count, names)
+        list(pool.map(write_replicas, names, [NodeDirectory(hub.directory).data_path for hub in hubs]))
+    os.sync()
+    for site in sites:
+        site.config_path.write_text(f'prefetch_tasks = ["{TASK}"]\n{site.config_path.read_text()}')
+    network.start_nodes()
+    wait_until(lambda: all(get_status(site).segment_count == segment_count for site in sites), "complete mirrors", 0.5)
+    wait_until(
+        lambda: not any(hub.under_replicated_count or hub.repair_backlog_count for hub in map(get_status, hubs)),
+        "idle hubs",
+        0.5,
+    )
+
+
+@click.command()
+@click.option("--segments", "segment_count", type=click.IntRange(min=100), default=100, show_default=True)
+@click.option("--size", "sizes", multiple=True, default=["1kB", "40MB", "400MB"], show_default=True)
+@runs_option
+def main(segment_count: int, sizes: tuple[str, ...], run_count: int) -> None:
+    """Print the milliseconds that each public call and command takes in a network of 6 hubs and 2 sites."""
+    rows: dict[str, list[Figures]] = defaultdict(list)
+    with (
+        tempfile.TemporaryDirectory() as cache_directory,
+        create_network(Scale(HUB_COUNT, segment_count, HUB_COUNT, Path(cache_directory)), site_count=2) as network,
+    ):
+        start_with_history(network, segment_count)
+        for _ in range(run_count):
+            columns = {size: CallTimer(network).measure_segment_calls(parse_size(size)) for size in sizes}
+            columns["catalog"] = CallTimer(network).measure_catalog_calls(segment_count)
+            for column, milliseconds in columns.items():
+                for name, value in milliseconds.items():
+                    rows[name].append({column: value})
+        print_table(rows)
+
+
+if __name__ == "__main__":
+    main()
