@@ -6,6 +6,7 @@ from typing import Any, Literal
 import click
 
 from replayhub.cli.options import FILE, allow_shrink_option
+from replayhub.cli.process_exit import skip_finalization
 
 
 def create_serve_command(role: Literal["hub", "site"]) -> click.Command:
@@ -13,6 +14,7 @@ def create_serve_command(role: Literal["hub", "site"]) -> click.Command:
     @click.argument("config", type=FILE)
     @click.option("--listen", metavar="HOST:PORT", help="Listen here instead of at the configured address.")
     @click.option("--rebuild", is_flag=True, help="Accept a missing or empty data directory, and recover from hubs.")
+    @skip_finalization()
     def serve_node(config: Path, **options: Any) -> None:
         from replayhub.deployment.serve import serve_hub, serve_site
         from replayhub.monitoring.logs import configure_logging

@@ -10,6 +10,7 @@ from replayhub.catalog.settings import AccessState, Credential
 from replayhub.cli import options
 from replayhub.cli.hub import ADDRESS, REQUEST_TIMEOUT_SECONDS
 from replayhub.cli.output import format_json, format_table, format_timestamp, print_result, require_confirmation
+from replayhub.cli.process_exit import skip_finalization
 from replayhub.cli.serve import create_serve_command
 from replayhub.client.network import NetworkClient
 from replayhub.deployment.config import parse_address
@@ -105,6 +106,7 @@ def command() -> None:
 @click.option("--proxy-url", envvar="REPLAYHUB_PROXY_URL", show_envvar=True, help="The proxy for reaching hubs.")
 @click.option("--ca-bundle", type=options.FILE, help="The PEM certificates of a proxy that terminates TLS.")
 @options.json_option
+@skip_finalization()
 def join_network(
     *,
     code_text: str,

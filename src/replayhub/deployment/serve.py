@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import faulthandler
 import functools
 import gc
 import logging
@@ -41,6 +42,7 @@ logger = logging.getLogger(__name__)
 
 DISK_THREAD_COUNT = 64
 MAX_HUB_TLS_THREAD_COUNT = 8
+EXIT_TIMEOUT_SECONDS = 30.0
 SITE_TLS_THREAD_COUNT = 2
 
 NodeFactory = Callable[[Environment], Awaitable[Hub | Site]]
@@ -119,12 +121,19 @@ class _NodeProcess:
     async def _serve_until_signal(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
         loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
         loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
+
+        def request_stop() -> None:
+            if not stop_requested.is_set():
+                # If a disk or a task stalls, log the stacks and exit. Whatever was acknowledged is already durable.
+                faulthandler.dump_traceback_later(EXIT_TIMEOUT_SECONDS, exit=True)
+            stop_requested.set()
+
         for signal_number in (signal.SIGINT, signal.SIGTERM):
-            loop.add_signal_handler(signal_number, stop_requested.set)
+            loop.add_signal_handler(signal_number, request_stop)
 
         def handle_parent_exit() -> None:
             loop.remove_reader(sys.stdin)
-            stop_requested.set()
+            request_stop()
 
         if os.environ.get(PARENT_PIPE_VARIABLE):
             loop.add_reader(sys.stdin, handle_parent_exit)
