@@ -48,6 +48,7 @@ class NodeIdentity(msgspec.Struct, kw_only=True):
     network_id: str
     name: Name
     settings: list[AnySetting]  # What the node knows of the network before its first sync.
+    first_token_expiry_time: float  # The catalog has the expiry of every later token.
 
 
 @dataclass(frozen=True)

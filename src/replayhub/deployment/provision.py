@@ -98,7 +98,7 @@ def write_kit(path: Path, kit: Kit) -> None:
 
 
 def write_hub_directory(path: Path, network: Network, hub: HubEntry, token: str, authority: KeyPair) -> None:
-    identity = NodeIdentity(network_id=network.id, name=hub.name, settings=list(network.settings))
+    identity = _create_identity(network.id, hub.name, network.settings)
     server = issue_server_certificate(
         create_constrained_issuer(authority, _list_hosts(hub)), hub.name, _list_hosts(hub)
     )
@@ -119,17 +119,19 @@ def write_site_directory(
         ca_certificate=authority.certificate_pem,
         urls={site.name: site.url},
     )
-    identity = NodeIdentity(
-        network_id=network.id,
-        name=site.name,
-        settings=[setting for setting in network.settings if isinstance(setting, HubMember)],
-    )
+    members = [setting for setting in network.settings if isinstance(setting, HubMember)]
+    identity = _create_identity(network.id, site.name, members)
     server = issue_server_certificate(authority, site.name, _list_hosts(site))
     _write_credentials(path, identity, token, network.ca_certificate, server)
     write_private_file(NodeDirectory(path).agent_token_hash_path, hash_token(kit.token))
     write_kit(NodeDirectory(path).agent_kit_path, kit)
     config = {"listen": site.get_listen_address(), "preferred_hub": site.preferred_hub, **(config_keys or {})}
     write_private_file(path / "site.toml", tomli_w.dumps({key: value for key, value in config.items() if value}))
+
+
+def _create_identity(network_id: str, name: str, settings: Sequence[AnySetting]) -> NodeIdentity:
+    expiry_time = time.time() + TOKEN_LIFETIME_SECONDS
+    return NodeIdentity(network_id=network_id, name=name, settings=list(settings), first_token_expiry_time=expiry_time)
 
 
 def _list_hosts(node: NodeEntry) -> list[str]:

@@ -32,6 +32,7 @@ class CredentialRenewer:
         self._dialer = dialer
         self._endpoint = endpoint
         self._tokens = TokenIndex(node.catalog.settings)
+        self._first_token_expiry_time = directory.load_identity().first_token_expiry_time
         self._failing_steps: set[str] = set()
         self._earliest_renewal_time = 0.0  # Monotonic. It limits a node whose wall clock runs ahead of the hubs'.
         self._report_expiry_time()
@@ -52,8 +53,11 @@ class CredentialRenewer:
             self._failing_steps.add(step.__name__)
 
     def _report_expiry_time(self) -> None:
-        times = self._find_expiry_time(self._dialer.token), get_expiry_time(self._endpoint.certificate_pem)
-        self._node.credential_expiry_time = min(filter(None, times))
+        certificate_expiry_time = get_expiry_time(self._endpoint.certificate_pem)
+        self._node.credential_expiry_time = min(self._get_token_expiry_time(), certificate_expiry_time)
+
+    def _get_token_expiry_time(self) -> float:
+        return self._find_expiry_time(self._dialer.token) or self._first_token_expiry_time
 
     def _find_expiry_time(self, token: str) -> float | None:
         grant = self._tokens.find_grant(hash_token(token))
@@ -77,8 +81,8 @@ class CredentialRenewer:
             logger.info("Loaded a renewed TLS certificate.")
 
     async def _renew_token(self) -> None:
-        expiry_time, reachable_links = self._find_expiry_time(self._dialer.token), self._node.links.list_reachable()
-        age_seconds = time.time() + TOKEN_LIFETIME_SECONDS - expiry_time if expiry_time else 0.0
+        reachable_links = self._node.links.list_reachable()
+        age_seconds = time.time() + TOKEN_LIFETIME_SECONDS - self._get_token_expiry_time()
         if age_seconds < RENEWAL_AGE_SECONDS or time.monotonic() < self._earliest_renewal_time or not reachable_links:
             return
         next_path = self._directory.next_token_path
