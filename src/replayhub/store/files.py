@@ -130,16 +130,24 @@ class IncomingSegment:
                 if self.received_bytes - self._batch_offset >= WRITE_BATCH_BYTES:
                     if write:
                         await defer_cancellation(write)
-                    write = self._start_write()
+                    write = self._start_write(retained_bytes=self.received_bytes % WRITE_BATCH_BYTES)
         finally:
             if write:
                 await defer_cancellation(write)
-        await defer_cancellation(self._start_write())
+        await defer_cancellation(self._start_write(retained_bytes=0))
         self._verifier.finish()
 
-    def _start_write(self) -> "asyncio.Task[None]":
-        batch, self._batch, self._batch_offset = self._batch, [], self.received_bytes
-        return asyncio.create_task(self._write_batch(batch, stop=self.received_bytes))
+    def _start_write(self, retained_bytes: int) -> "asyncio.Task[None]":
+        """Write the batch except for its last `retained_bytes`, which are in its last chunk.
+
+        Linux caches aligned writes in large folios, which makes each later read, mapping and `mincore` cheaper.
+        """
+        batch, self._batch = self._batch, []
+        if retained_bytes:
+            last_chunk = memoryview(batch[-1])
+            batch[-1], self._batch = last_chunk[:-retained_bytes], [last_chunk[-retained_bytes:]]
+        self._batch_offset = self.received_bytes - retained_bytes
+        return asyncio.create_task(self._write_batch(batch, stop=self._batch_offset))
 
     async def _write_batch(self, batch: list[Chunk], stop: int) -> None:
         def hash_and_append() -> None:
