@@ -92,7 +92,8 @@ class CallTimer:
 
     def _measure_curl(self, segment_id: str, path: Path) -> None:
         kit, output_path = load_kit(self._source / "agent.toml"), path.with_stem("output")
-        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--cacert", NodeDirectory(self._source).ca_path]
+        (ca_path := path.with_name("ca.pem")).write_text(kit.ca_certificate)
+        command = ["curl", "--silent", "--fail", "--noproxy", "*", "--cacert", ca_path]
         command += ["--oauth2-bearer", kit.token, f"{kit.urls[self._source.name]}{SEGMENTS_PATH}{segment_id}"]
         self._time_call("curl PUT", lambda: subprocess.check_output([*command, "--upload-file", path]))
         self._wait_until_prefetched(segment_id)
