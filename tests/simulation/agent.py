@@ -8,7 +8,7 @@ import numpy as np
 from replayhub.client.session import ClientSession
 from replayhub.errors import AgentFencedError, NotFoundError, SegmentPrunedError, UnavailableError
 from replayhub.segment.encoding import encode_segment
-from replayhub.transport.messages.agent import Commit, CreateCheckpoint
+from replayhub.transport.messages.agent import Commit, CreateCheckpoint, GetDiskGeneration
 from replayhub.transport.messages.base import Upload
 from tests.simulation.network import SimulatedChannel
 
@@ -141,6 +141,7 @@ class SimulatedAgent:
 
     async def _open_session(self):
         if request := self._session.pending_open:
+            request.disk_generation = await self._channel.call(GetDiskGeneration(), 2.0)
             self._session.complete_open(request, await self._channel.call(request, 2.0))
 
     async def _call(self, create_request):

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from replayhub.client.connection import SiteConnection
 from replayhub.client.session import ClientSession
 from replayhub.errors import InvalidRequestError, NotFoundError
-from replayhub.transport.messages.agent import Commit, SessionRequest
+from replayhub.transport.messages.agent import Checkpoint, Commit, GetDiskGeneration, OpenAgent, SessionRequest
 from replayhub.transport.messages.base import R
 
 
@@ -28,10 +28,15 @@ class SessionChannel:
         self.check_usable()
         if request := self.session.pending_open:
             try:
-                self.session.complete_open(request, self.connection.call(request))
+                self.session.complete_open(request, self.connection.retry(lambda: self._send_open(request)))
             except InvalidRequestError:
                 self.session.pending_open = None  # The site refused it, so the previous session still applies.
                 raise
+
+    def _send_open(self, request: OpenAgent) -> Checkpoint:
+        channel, timeout_seconds = self.connection.channel, max(1.0, self.connection.timeout_seconds)
+        request.disk_generation = channel.call(GetDiskGeneration(), timeout_seconds)
+        return channel.call(request, timeout_seconds)
 
     def call(self, create_request: Callable[[], SessionRequest[R]]) -> R:
         self.open_session()

@@ -24,6 +24,7 @@ from replayhub.transport.messages.agent import (
     Checkpoint,
     Commit,
     CreateCheckpoint,
+    GetDiskGeneration,
     OpenAgent,
     Pull,
     RejectSegment,
@@ -70,7 +71,12 @@ class Sessions:
             raise NotFoundError(f"{self._node.name} has no such session for agent {request.agent}. Open it again.")
         return cursor, session
 
+    async def handle_get_generation(self, _principal: Principal, _request: GetDiskGeneration) -> int:
+        return self._node.disk.generation
+
     async def handle_open(self, _principal: Principal, request: OpenAgent) -> Checkpoint:
+        if request.disk_generation not in {None, self._node.disk.generation}:
+            raise UnavailableError(f"{self._node.name} was rebuilt after disk_generation was read. Read it again.")
         async with self._cursors.locks.hold(request.agent):
             cursor = self._cursors.get_or_create(request.agent)
             if cursor.session is None or cursor.session.id != request.session:  # Otherwise, this is a retry.
@@ -191,10 +197,7 @@ class Sessions:
         raise UnavailableError(f"{self._node.name} must recover its catalog before it can load this checkpoint.")
 
     def _check_not_fenced(self, cursor: Cursor, session_id: str) -> None:
-        """A session that was lost with the disk may replace an unused one, which a delayed request can have opened."""
-        current, fenced_ids = cursor.session, cursor.fenced_session_ids
-        may_be_lost = len(fenced_ids) < FENCED_SESSION_COUNT and not (current and current.batch_number)
-        if session_id in fenced_ids or (current and current.id != session_id and not may_be_lost):
+        if session_id in cursor.fenced_session_ids or (cursor.session and cursor.session.id != session_id):
             raise self._create_fenced_error(cursor.agent)
 
     def _create_fenced_error(self, agent_name: str) -> AgentFencedError:

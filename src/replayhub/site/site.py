@@ -75,6 +75,7 @@ class Site(Node):
         self.routes = {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self._handle_corruption_report),
+            agent.GetDiskGeneration: Route(AGENTS, self.sessions.handle_get_generation),
             agent.OpenAgent: Route(AGENTS, self.sessions.handle_open),
             agent.Pull: Route(AGENTS, self.deliverer.handle_pull),
             agent.CountPending: Route(AGENTS, self.deliverer.handle_count_pending),

@@ -36,12 +36,17 @@ class Checkpoint(msgspec.Struct):
     cursor: str
 
 
+class GetDiskGeneration(Request[int]):
+    """Asks for the number that changes whenever the site is rebuilt, and so forgets which sessions it has fenced."""
+
+
 class OpenAgent(SessionRequest[Checkpoint]):
     """Fences any other session, and returns the committed cursor. What is handed but not committed comes again."""
 
     start: Start = "all"
     checkpoint: Checkpoint | None = None  # Becomes the committed cursor.
     previous_session: Name | None = None  # If set, raise AgentFencedError instead of fencing any session but this one.
+    disk_generation: int | None = None  # If set, a delayed copy of this request cannot fence anyone after a rebuild.
 
 
 class Delivery(msgspec.Struct, gc=False):
