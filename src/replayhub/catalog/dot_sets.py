@@ -4,7 +4,7 @@ import itertools
 import zlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 from pyroaring import BitMap64
@@ -15,6 +15,7 @@ from replayhub.errors import InvalidCheckpointError
 from replayhub.names import Name
 
 MAX_PORTABLE_BYTES = 16 * 1024 * 1024
+MAX_PORTABLE_LIST_LENGTH = 2**18  # Of streams, and of tasks. An empty list takes 1 byte encoded, and 64 decoded.
 
 
 @dataclass(frozen=True)
@@ -71,7 +72,7 @@ class DotSet:
         return cls(BitMap64.deserialize(any_task), {task: BitMap64.deserialize(item) for task, item in by_task.items()})
 
 
-_RunLengths = list[list[SequenceNumber]]
+_RunLengths = Annotated[list[list[SequenceNumber]], msgspec.Meta(max_length=MAX_PORTABLE_LIST_LENGTH)]
 """For each stream, the alternating lengths of the absent and present sequences."""
 
 
@@ -79,7 +80,7 @@ class _PortableDotSet(msgspec.Struct, array_like=True):
     version: Literal[1]
     streams: list[StreamId]
     any_task: _RunLengths
-    by_task: dict[Name, _RunLengths]
+    by_task: Annotated[dict[Name, msgspec.Raw], msgspec.Meta(max_length=MAX_PORTABLE_LIST_LENGTH)]  # `_RunLengths`.
 
 
 def export_dot_set(catalog: CatalogView, dot_set: DotSet) -> bytes:
@@ -92,17 +93,23 @@ def export_dot_set(catalog: CatalogView, dot_set: DotSet) -> bytes:
             boundaries[stream].append(sequence)
         return [[stop - start for start, stop in itertools.pairwise(points)] for points in boundaries.values()]
 
-    by_task = {task: encode_runs(positions) for task, positions in dot_set.by_task.items()}
+    by_task = {
+        task: msgspec.Raw(msgspec.msgpack.encode(encode_runs(positions))) for task, positions in dot_set.by_task.items()
+    }
     return zlib.compress(msgspec.msgpack.encode(_PortableDotSet(1, streams, encode_runs(dot_set.any_task), by_task)))
 
 
 def import_dot_set(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
     """Return the part of an exported set that `catalog` covers, and whether that is all of it."""
-    decompressor = zlib.decompressobj()
     try:
-        portable = msgspec.msgpack.decode(decompressor.decompress(data, MAX_PORTABLE_BYTES), type=_PortableDotSet)
+        return _decode_portable(catalog, data)
     except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidCheckpointError(f"The cursor is damaged: {error}.") from error
+
+
+def _decode_portable(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
+    decompressor = zlib.decompressobj()
+    portable = msgspec.msgpack.decode(decompressor.decompress(data, MAX_PORTABLE_BYTES), type=_PortableDotSet)
     if not decompressor.eof:
         raise InvalidCheckpointError("The cursor is damaged: it is truncated.")
     is_covered = True
@@ -112,13 +119,15 @@ def import_dot_set(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
         positions = BitMap64()
         for stream, lengths in zip(portable.streams, run_lengths, strict=False):
             head = catalog.vector.heads.get(stream, 0) if get_kind(stream) == Kind.ADD else 0
-            boundaries = list(itertools.accumulate(lengths))
-            for last_absent, last_present in zip(boundaries[::2], boundaries[1::2], strict=False):
+            boundaries = itertools.accumulate(lengths)
+            for last_absent, last_present in zip(boundaries, boundaries, strict=False):
                 is_covered &= last_present <= head
                 if last_absent < head:
                     run = catalog.get_positions(stream, last_absent + 1, min(last_present, head))
                     positions.add_range(run.start, run.stop)
         return positions
 
-    by_task = {task: decode_runs(run_lengths) for task, run_lengths in portable.by_task.items()}
+    by_task = {
+        task: decode_runs(msgspec.msgpack.decode(raw, type=_RunLengths)) for task, raw in portable.by_task.items()
+    }
     return DotSet(decode_runs(portable.any_task), by_task), is_covered

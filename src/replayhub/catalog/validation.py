@@ -1,11 +1,12 @@
 """Checks records from other nodes before they are stored. A stored record is permanent, and is relayed to everyone."""
 
 from typing import Annotated, get_args
+from urllib.parse import urlsplit
 
 import msgspec
 
 from replayhub.catalog.records import ID_BYTES, MAX_IDS_PER_PRUNE, MAX_SEQUENCE, Add, Kind, Prune, Run, get_kind
-from replayhub.catalog.settings import AnySetting
+from replayhub.catalog.settings import AnySetting, HubMember, StorageCap
 from replayhub.errors import InvalidRequestError
 from replayhub.names import Name
 from replayhub.segment.header import MAX_SEGMENT_BYTES
@@ -67,6 +68,20 @@ def validate_body(kind: int, body: bytes | None) -> None:
         elif kind != Kind.SETTING:
             raise ValueError("the kind is unknown")
         elif msgspec.convert(msgspec.msgpack.decode(body), _SettingEnvelope).type in _SETTING_TYPE_NAMES:
-            msgspec.msgpack.decode(body, type=AnySetting)  # Other types are from a newer release.
+            _validate_setting(msgspec.msgpack.decode(body, type=AnySetting))  # Other types are from a newer release.
     except (ValueError, TypeError, OverflowError, RecursionError) as error:
         raise InvalidRequestError(f"Malformed catalog record of kind {kind}: {error}.") from error
+
+
+def _validate_setting(setting: AnySetting) -> None:
+    counts = [setting.version]
+    if isinstance(setting, HubMember):
+        url = urlsplit(setting.url)
+        if url.scheme != "https" or not url.hostname or url.port == 0:  # `port` raises ValueError if it is invalid.
+            raise ValueError(f"url is {setting.url!r:.100}, expected https://HOST:PORT")
+        counts.append(setting.capacity_bytes or 0)
+    elif isinstance(setting, StorageCap):
+        counts.append(setting.cap_bytes or 0)
+    if not all(0 <= count < 2**63 for count in counts):
+        raise ValueError("a version or size is outside 0 to 2**63 - 1")
+    msgspec.convert(setting.time, _Time)
