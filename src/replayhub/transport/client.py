@@ -159,7 +159,11 @@ class HttpsChannel:
 
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):
-            return self._client.request(method, self._url + path).bearer_auth(self._get_token())
+            try:
+                builder = self._client.request(method, self._url + path)
+            except ValueError as error:
+                raise UnreachableError(f"{self._url} is not a valid URL: {error}.") from error
+            return builder.bearer_auth(self._get_token())
 
     @contextlib.asynccontextmanager
     async def _open_response(self, builder: RequestBuilder, timeout_seconds: float) -> AsyncIterator[Response]:
