@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from replayhub.errors import ConfigurationError
+from replayhub.names import NAME_PATTERN, NAME_RULE
 from replayhub.units import parse_duration, parse_rate, parse_size
 
 S = TypeVar("S", bound=msgspec.Struct)
@@ -48,10 +49,14 @@ def read_text(path: Path) -> str:
 
 
 def load_toml(path: Path, config_type: type[S]) -> S:
+    text = read_text(path)
     try:
-        table: dict[str, Any] = tomllib.loads(read_text(path))
+        table: dict[str, Any] = tomllib.loads(text)
     except tomllib.TOMLDecodeError as error:
-        raise ConfigurationError(f'{path} is not valid TOML: {error}. Quote text, as in key = "27 TB".') from error
+        remedy = 'Quote text, as in key = "27 TB".'
+        if not text.isascii():
+            remedy += " Retype any pasted no-break spaces or curly quotes."
+        raise ConfigurationError(f"{path} is not valid TOML: {error}. {remedy}") from error
     known_keys = config_type.__struct_fields__
     for key in table:
         if key not in known_keys:
@@ -61,7 +66,8 @@ def load_toml(path: Path, config_type: type[S]) -> S:
     try:
         return msgspec.convert(table, config_type, dec_hook=_decode_quantity)
     except msgspec.ValidationError as error:
-        raise ConfigurationError(f"{path}: {str(error).replace('`$.', 'the key `')}") from error
+        message = str(error).replace(f"`str` matching regex {NAME_PATTERN.pattern!r}", NAME_RULE)
+        raise ConfigurationError(f"{path}: {message.replace('`$.', 'the key `')}") from error
 
 
 def write_private_file(path: Path, text: str) -> None:

@@ -8,21 +8,19 @@ import msgspec
 from replayhub.errors import InvalidRequestError
 
 MAX_NAME_LENGTH = 64
+NAME_RULE = f"1 to {MAX_NAME_LENGTH} ASCII letters, digits, '.', '_' or '-', starting with a letter or digit"
 
-_NAME_PATTERN = re.compile(rf"\A[A-Za-z0-9][A-Za-z0-9._-]{{0,{MAX_NAME_LENGTH - 1}}}\Z")
+NAME_PATTERN = re.compile(rf"\A[A-Za-z0-9][A-Za-z0-9._-]{{0,{MAX_NAME_LENGTH - 1}}}\Z")
 _SEGMENT_ID_PATTERN = re.compile(r"\A[0-9a-f]{64}\Z")
 
-Name = Annotated[str, msgspec.Meta(pattern=_NAME_PATTERN.pattern)]
+Name = Annotated[str, msgspec.Meta(pattern=NAME_PATTERN.pattern)]
 SegmentId = Annotated[str, msgspec.Meta(pattern=_SEGMENT_ID_PATTERN.pattern)]
 
 
 def validate_name(name: object, kind: str) -> str:
     """Return `name` if it is a valid name for a `kind`, such as "task", "agent", "site" or "hub"."""
-    if not isinstance(name, str) or not _NAME_PATTERN.match(name):
-        raise InvalidRequestError(
-            f"Invalid {kind} name {name!r:.100}: use 1 to {MAX_NAME_LENGTH} ASCII letters, digits, "
-            "'.', '_' or '-', starting with a letter or digit."
-        )
+    if not isinstance(name, str) or not NAME_PATTERN.match(name):
+        raise InvalidRequestError(f"Invalid {kind} name {name!r:.100}: use {NAME_RULE}.")
     return str.__str__(name)  # A plain string, also for an enum member or a NumPy string.
 
 
