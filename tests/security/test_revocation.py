@@ -68,7 +68,7 @@ def test_suspension_ends_an_open_poll_upload_and_download(start_network):
         network.run_admin_cli("site", "suspend", "site-1", "--hub", hub.name)
         yield data[-1:]
 
-    with ThreadPoolExecutor() as executor, pytest.raises(UnreachableError), channel.get_segment(saved.id) as download:  # noqa: PT012
+    with ThreadPoolExecutor() as executor, pytest.raises(UnreachableError), channel.get_segment(saved.id) as download:
         poll = executor.submit(channel.call, Sync(vector.summarize(in_full=True), 100, wait_seconds=30), 60)
         with pytest.raises(AuthenticationError, match="suspended"):
             channel.put_segment(Upload(refused.id, refused.size), suspend_during_upload())

@@ -75,7 +75,8 @@ class Endpoint:
     async def _stop_servers(self, servers: list[Server]) -> None:
         for server in servers:
             server.stop()  # type: ignore[no-untyped-call]
-        await asyncio.wait([self._servers.pop(server) for server in servers], timeout=SHUTDOWN_TIMEOUT_SECONDS)
+        if tasks := [self._servers.pop(server) for server in servers if server in self._servers]:
+            await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_SECONDS)
 
     def _create_server(self, application: Application) -> Server:
         return Server(
