@@ -7,6 +7,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 
+from replayhub.catalog.settings import Credential, RenewedToken
 from replayhub.config_files import read_text, write_private_file
 from replayhub.deployment.certificates import SERVER_LIFETIME, get_expiry_time, renew_server_certificate
 from replayhub.deployment.config import NodeDirectory
@@ -17,7 +18,7 @@ from replayhub.site.site import Site
 from replayhub.transport.messages.access import RenewToken
 from replayhub.transport.messages.sync import Ping
 from replayhub.transport.server import Endpoint
-from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, TokenIndex, create_token, hash_token
+from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, create_token, hash_token
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +32,6 @@ class CredentialRenewer:
         self._directory = directory
         self._dialer = dialer
         self._endpoint = endpoint
-        self._tokens = TokenIndex(node.catalog.settings)
         self._first_token_expiry_time = directory.load_identity().first_token_expiry_time
         self._failing_steps: set[str] = set()
         self._earliest_renewal_time = 0.0  # Monotonic. It limits a node whose wall clock runs ahead of the hubs'.
@@ -60,8 +60,11 @@ class CredentialRenewer:
         return self._find_expiry_time(self._dialer.token) or self._first_token_expiry_time
 
     def _find_expiry_time(self, token: str) -> float | None:
-        grant = self._tokens.find_grant(hash_token(token))
-        return grant.expiry_time if grant else None
+        settings, name, token_hash = self._node.catalog.settings, self._node.name, hash_token(token)
+        if renewal := settings.get(RenewedToken, f"{name}/{token_hash}"):
+            return renewal.expiry_time
+        credential = settings.get(Credential, name)
+        return credential.expiry_time if credential and token_hash in credential.token_hashes else None
 
     async def _load_reissued_tokens(self) -> None:
         self._dialer.token = self._directory.load_token()
