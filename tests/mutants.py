@@ -39,7 +39,7 @@ MUTANTS = {
     "R4": Mutant(
         'A hub answers "saved" without the second copy',
         "hub/upload.py",
-        ", self._forward(incoming, upload, peers))",
+        ", self._forward(incoming, upload))",
         ")",
     ),
     "R5": Mutant(
