@@ -1,0 +1,1 @@
+"""Three ways to collect tombstones, on a model of three hubs."""
