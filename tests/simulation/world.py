@@ -31,8 +31,9 @@ MAX_STEP_COUNT = 3_000_000
 
 
 class World:
-    def __init__(self, seed, directory):
-        self.generator = generator = random.Random(seed)
+    def __init__(self, seed, directory, **fixed_parameters):
+        self._fixed_parameters = fixed_parameters
+        self.generator = random.Random(seed)
         self.directory = directory
         self.counts = Counter()
         self.loop = SimulatedLoop()
@@ -41,9 +42,9 @@ class World:
         self.client_process = Process(self.loop, "clients")
         self.machines = {}
         self.is_under_load = True
-        self.storage_cap = generator.choice([None, None, 25_000])
-        hub_names = [f"hub-{index}" for index in range(generator.choice([3, 3, 4, 4, 6]))]
-        site_names = [f"site-{index}" for index in range(generator.choice([2, 3]))]
+        self.storage_cap = self._draw_parameter("storage_cap", [None, None, 25_000])
+        hub_names = [f"hub-{index}" for index in range(self._draw_parameter("hub_count", [3, 3, 4, 4, 6]))]
+        site_names = [f"site-{index}" for index in range(self._draw_parameter("site_count", [2, 3]))]
         members = [HubMember(name=name, url=f"https://{name}") for name in hub_names]
         roles = dict.fromkeys(hub_names, "hub") | dict.fromkeys(site_names, "site") | {OPERATOR_TOKEN: "operator"}
         credentials = [Credential(name=name, role=roles[name], token_hashes=(hash_token(name),)) for name in roles]
@@ -51,6 +52,9 @@ class World:
             self.create_hub(name, members + credentials)
         sites = [self._create_site(name, members) for name in site_names]
         self.agents = [SimulatedAgent(self, site, f"agent-{index}") for index, site in enumerate([*sites, sites[0]])]
+
+    def _draw_parameter(self, name, choices):
+        return self._fixed_parameters.get(name, self.generator.choice(choices))
 
     @property
     def hubs(self):
@@ -62,7 +66,7 @@ class World:
             settings,
             storage_cap=self.storage_cap,
             allow_shrink=True,
-            repair_delay_seconds=self.generator.choice([1, 5, 600]),
+            repair_delay_seconds=self._draw_parameter("repair_delay_seconds", [1, 5, 600]),
             cache_bytes=self.generator.choice([3000, 10**6]),
             scrub_interval_seconds=20,
         )
@@ -171,11 +175,11 @@ class World:
             raise ViolationError(f"R17: {agent.name} was never handed {min(skipped_ids)}")
 
 
-def run_simulation(seed):
+def run_simulation(seed, run_scenario=World.run_scenario, world_class=World, **fixed_parameters):
     """Run one seed and return its event counts, or raise the first violation."""
     with tempfile.TemporaryDirectory(prefix="replayhub-simulation-", dir="/dev/shm") as directory:
-        world = World(seed, Path(directory))
-        scenario = world.client_process.start_task(world.run_scenario())
+        world = world_class(seed, Path(directory), **fixed_parameters)
+        scenario = world.client_process.start_task(run_scenario(world))
         try:
             world.loop.run_until(lambda: scenario.done() or world.loop.step_count > MAX_STEP_COUNT)
             if not scenario.done():
