@@ -58,7 +58,9 @@ class Node(LocalNode):
 
     def set_clock_offset(self, offset_seconds):
         """Shift the node's wall clock from its next start."""
-        self.environment |= {"PYTHONPATH": str(CLOCK_SKEW_DIRECTORY), "CLOCK_OFFSET_SECONDS": str(offset_seconds)}
+        inherited_path = (os.environ | self.environment).get("PYTHONPATH")
+        python_path = os.pathsep.join(filter(None, [str(CLOCK_SKEW_DIRECTORY), inherited_path]))
+        self.environment |= {"PYTHONPATH": python_path, "CLOCK_OFFSET_SECONDS": str(offset_seconds)}
 
     def wipe_data(self):
         """Kill the node and delete its state. Its next start needs `--rebuild`."""
