@@ -1,4 +1,4 @@
-"""A faulty peer, played by the test with the token of a stopped hub, can neither stop a hub nor make it store garbage."""
+"""A faulty peer, mocked with a stopped hub's token, can neither stop a hub nor make it store malformed records."""
 
 import asyncio
 import itertools
