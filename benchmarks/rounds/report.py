@@ -9,9 +9,11 @@ import msgspec
 
 from benchmarks.rounds.analysis import Run, Turnaround, compute_percentile
 from benchmarks.rounds.records import RecordsFile
+from replayhub.demo.charts import Chart
 
 MIN_ROUND_COUNT = 1000
 MAX_MESSAGE_COUNT = 5
+PLOTTED_SERIES = {"turnaround": "all: turnaround", "plain TCP": "plain TCP transfer", "(b) handed": "all: (b) handed"}
 
 
 def group_runs(files: Sequence[RecordsFile]) -> list[Run]:
@@ -43,6 +45,21 @@ def collect_series(runs: Sequence[Run], turnarounds: Sequence[Turnaround]) -> di
         series["saved to listed"] += run.compute_listing_lags()
         series["plain TCP transfer"] += [math.inf if value is None else value for value in run.records.probe_seconds]
     return series
+
+
+def render_plot(files: Sequence[RecordsFile]) -> str:
+    """Return an SVG of the percentiles. Values past `--timeout` are drawn at it."""
+    runs, timeout_seconds = group_runs(files), files[0].plan.workload.timeout_seconds
+    series = collect_series(runs, [row for run in runs for row in run.compute_turnarounds()])
+    lines = {
+        label: [(percent, min(timeout_seconds, compute_percentile(series[name], percent))) for percent in range(1, 101)]
+        for label, name in PLOTTED_SERIES.items()
+        if series[name]
+    }
+    chart = Chart("Seconds by percentile", 100, max(points[-1][1] for points in lines.values()), [(99, "p99")], "%")
+    for label, points in lines.items():
+        chart.add_line(label, points)
+    return chart.render_svg()
 
 
 def format_p99(turnarounds: Sequence[Turnaround]) -> str:

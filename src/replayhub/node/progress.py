@@ -32,14 +32,14 @@ class ThroughputMonitor:
     @contextlib.contextmanager
     def track_transfer(self, link: HubLink, size: int) -> Iterator["ProgressDeadline"]:
         """Yield the deadline of a transfer, which becomes a sample unless it raises."""
-        start_time = get_time()
         self.active_count += 1
+        start_time, deadline = get_time(), ProgressDeadline(self, link, size)
         try:
-            yield ProgressDeadline(self, link, size)
+            yield deadline
         finally:
             self.active_count -= 1
-        if size >= MIN_SAMPLE_BYTES:
-            self._samples.append((get_time() - start_time) / size)
+        if deadline.transferred_bytes >= MIN_SAMPLE_BYTES:
+            self._samples.append((get_time() - start_time) / deadline.transferred_bytes)
 
 
 class ProgressDeadline:
@@ -52,7 +52,7 @@ class ProgressDeadline:
         self._monitor = monitor
         self._link = link
         self._size = size
-        self._transferred_bytes = 0
+        self.transferred_bytes = 0
         self._end_time = math.inf
         self.record_progress(0)
 
@@ -61,9 +61,9 @@ class ProgressDeadline:
         return get_time() > self._end_time or not self._link.is_up
 
     def record_progress(self, byte_count: int) -> None:
-        self._transferred_bytes += byte_count
+        self.transferred_bytes += byte_count
         stall_time = get_time() + STALL_SECONDS + self._get_allowed_seconds(min(self._size, BUFFERED_BYTES))
-        if self._transferred_bytes < self._size:
+        if self.transferred_bytes < self._size:
             self._end_time = min(stall_time, self._end_time + self._get_allowed_seconds(byte_count))
         else:  # A hub answers only after its own transfer to a second hub, which may lag behind.
             self._end_time = stall_time + self._monitor.estimate_seconds(self._size) / 2
