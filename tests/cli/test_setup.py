@@ -50,8 +50,8 @@ def test_serve_refuses_a_missing_data_directory(create_network, role):
     assert "--rebuild" in run_cli(role, "serve", node.config_path, expected_exit_code=1).stderr
 
 
-@pytest.mark.parametrize("name", ["hub", "init", "list", "prune", "publish", "pull", "site", "status", "up", "verify"])
-def test_help_imports_no_slow_library(name):
-    command = [sys.executable, "-X", "importtime", "-m", "replayhub", name, "--help"]
+def test_help_imports_no_slow_library():
+    """The top-level help imports the module of every command."""
+    command = [sys.executable, "-X", "importtime", "-m", "replayhub", "--help"]
     lines = subprocess.run(command, capture_output=True, text=True, check=True).stderr.splitlines()
     assert not {line.split()[-1] for line in lines} & {"numpy", "rich", "cryptography", "granian"}

@@ -5,7 +5,6 @@ from typing import Annotated, Literal
 
 import click
 import msgspec
-import numpy as np
 
 from replayhub.catalog.settings import ColumnSchema
 from replayhub.cli import options
@@ -14,8 +13,6 @@ from replayhub.client.connection import SiteConnection
 from replayhub.client.network import NetworkClient
 from replayhub.config_files import load_toml
 from replayhub.errors import ConfigurationError, NotFoundError
-from replayhub.segment.encoding import encode_segment
-from replayhub.segment.files import load_arrays
 from replayhub.segment.header import MAX_SEGMENT_BYTES, NUMPY_TYPES
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.safety import ListSchemas, SchemaList, SetSchema, SetSchemaPolicy
@@ -23,7 +20,6 @@ from replayhub.units import format_count
 
 TIMEOUT_SECONDS = 15.0
 
-_DTYPES = {name: code for code, numpy_type in NUMPY_TYPES.items() for name in (np.dtype(numpy_type).name, code)}
 _task_argument = click.argument("task", type=options.create_name_type("task"))
 
 
@@ -37,17 +33,23 @@ class _SchemaFile(msgspec.Struct):
 
 
 def _load_columns(path: Path, task: str) -> dict[str, ColumnSchema]:
+    import numpy as np  # Deferred, because `replayhub --help` imports every command.
+
+    from replayhub.segment.encoding import encode_segment
+    from replayhub.segment.files import load_arrays
+
     if path.suffix.lower() != ".toml":
         header = encode_segment(load_arrays(path), task).header
         return {column.name: ColumnSchema.from_column(column) for column in header.columns}
+    dtypes = {name: code for code, numpy_type in NUMPY_TYPES.items() for name in (np.dtype(numpy_type).name, code)}
     columns = {}
     for name, entry in load_toml(path, _SchemaFile).columns.items():
-        if entry.dtype not in _DTYPES:
+        if entry.dtype not in dtypes:
             raise ConfigurationError(
-                f"{path}: column {name!r} has the dtype {entry.dtype!r}. Use one of {', '.join(_DTYPES)}."
+                f"{path}: column {name!r} has the dtype {entry.dtype!r}. Use one of {', '.join(dtypes)}."
             )
         shape = tuple(None if length == "any" else length for length in entry.shape)
-        columns[name] = ColumnSchema(_DTYPES[entry.dtype], shape)
+        columns[name] = ColumnSchema(dtypes[entry.dtype], shape)
     return columns
 
 
