@@ -90,7 +90,7 @@ class Hub(Node):
         self.upload_pool = create_pool("uploads", slot_count=48, client_slot_count=16)
         self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)
         self.peer_download_pool = create_pool("transfers to hubs", slot_count=32, client_slot_count=16)
-        self.download_pool = create_pool("downloads", slot_count=96, client_slot_count=8, has_client_reservations=True)
+        self.download_pool = create_pool("downloads", slot_count=48, client_slot_count=8, has_client_reservations=True)
         self.scheduler = ChunkScheduler(lambda: self.download_pool.active_count >= CONGESTED_DOWNLOAD_COUNT)
         self.routes = self._create_routes()
 
