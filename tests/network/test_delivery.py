@@ -144,4 +144,5 @@ def test_recovered_site_hands_nothing_twice_as_unseen_and_skips_nothing(start_ne
         assert set(later_ids) <= unseen_ids <= {*unhanded_ids, *later_ids}
         if name == "stateless":  # The hubs' mirror of its cursor may lack the latest commit.
             segments = [segment for segment in segments if segment.id not in committed_ids]
-        assert get_sorted_ids(segments) == sorted(uncommitted_ids + unhanded_ids + later_ids)
+        repeated_ids = [] if name == "running" else uncommitted_ids
+        assert get_sorted_ids(segments) == sorted(repeated_ids + unhanded_ids + later_ids)

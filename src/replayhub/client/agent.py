@@ -128,8 +128,9 @@ class Agent:
     def reject(self, segment_id: str, reason: str) -> None:
         """Never deliver this segment to this agent again, even after a crash or a load."""
         segment_id, reason = validate_segment_id(segment_id), str(reason)[:MAX_TEXT_LENGTH] or "not given"
-        self._channel.call(lambda: RejectSegment(self.name, self._session.id, segment_id, reason))
-        self._session.unyielded.pop(segment_id, None)
+        with self._channel.hold_session():
+            self._channel.call(lambda: RejectSegment(self.name, self._session.id, segment_id, reason))
+            self._session.unyielded.pop(segment_id, None)
 
     def state_dict(self) -> dict[str, Any]:
         """Return a small, JSON-safe cursor that covers everything committed or yielded."""
@@ -141,10 +142,11 @@ class Agent:
             checkpoint = msgspec.convert(state, Checkpoint)
         except msgspec.ValidationError as error:
             raise InvalidCheckpointError(f"state is not the result of Agent.state_dict(): {error}.") from error
-        self._channel.open_session()
-        self._session.pull_number += 1
-        self._session.begin_reopen(checkpoint)
-        self._channel.open_session()
+        with self._channel.hold_session():
+            self._channel.open_session()
+            self._session.pull_number += 1
+            self._session.begin_reopen(checkpoint)
+            self._channel.open_session()
 
     def list_available(self, tasks: str | Iterable[str] | None = None) -> Iterator[SegmentEntry]:
         """Iterate over every live segment that the site lists, learned or not."""

@@ -40,6 +40,11 @@ def validate_timeout(timeout: object) -> float:
     return float(timeout)
 
 
+def clamp_socket_timeout(timeout_seconds: float, min_seconds: float = 1.0) -> float:
+    """Bound one attempt, so that a long or infinite timeout is not spent on a connection whose peer has vanished."""
+    return max(min_seconds, min(timeout_seconds, DEFAULT_TIMEOUT_SECONDS))
+
+
 @dataclass(frozen=True)
 class SiteConnection:
     channel: BlockingChannel
@@ -56,7 +61,8 @@ class SiteConnection:
         deadline = deadline or Deadline(self.timeout_seconds)
         response_seconds = getattr(request, "wait_seconds", 0.0) + MAX_RETRY_SECONDS * 2
         return self.retry(
-            lambda: self.channel.call(request, max(response_seconds, deadline.remaining_seconds)), deadline
+            lambda: self.channel.call(request, clamp_socket_timeout(deadline.remaining_seconds, response_seconds)),
+            deadline,
         )
 
     def retry(self, attempt: Callable[[], T], deadline: Deadline | None = None) -> T:

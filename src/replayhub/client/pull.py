@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator
 from typing import Self
 
-from replayhub.client.connection import MAX_RETRY_SECONDS, Deadline
+from replayhub.client.connection import MAX_RETRY_SECONDS, Deadline, clamp_socket_timeout
 from replayhub.client.segments import Segment, read_segment
 from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
@@ -23,18 +23,28 @@ class PullIterator(Iterator[Segment]):
         self._remaining_count = limit
         self._tasks = tasks
         self._timeout_seconds = timeout_seconds
-        self._session.pull_number += 1
-        self._pull_number = self._session.pull_number
+        with channel.hold_session():
+            self._session.pull_number += 1
+            self._pull_number = self._session.pull_number
         self._segments = self._generate_segments()
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Segment:
-        if self._session.pull_number != self._pull_number:
-            raise StopIteration  # A later pull has taken over what this one has not yielded.
-        self._channel.check_usable()
-        return next(self._segments)
+        with self._channel.hold_session():
+            if self._session.pull_number != self._pull_number:
+                raise StopIteration  # A later pull has taken over what this one has not yielded.
+            try:
+                if segment := next(self._segments, None):
+                    # R15: this is the last step, so no commit covers a segment that an exception kept from the caller.
+                    self._session.mark_yielded(segment.id)
+                    self._remaining_count -= 1
+                    return segment
+            except BaseException:
+                self._segments = self._generate_segments()  # A generator that has raised would appear exhausted.
+                raise
+            raise StopIteration
 
     def _generate_segments(self) -> Iterator[Segment]:
         deadline, is_finished, has_requested = Deadline(self._timeout_seconds), False, False
@@ -47,7 +57,9 @@ class PullIterator(Iterator[Segment]):
             if not self._remaining_count or (is_finished and not unreadable_count):
                 break
             if has_requested and not has_yielded and not deadline.remaining_seconds:
-                undelivered_count = self._channel.call(lambda: CountPending(self._session.agent_name, self._session.id))
+                undelivered_count = self._channel.call(
+                    lambda: CountPending(self._session.agent_name, self._session.id, self._tasks)
+                )
                 self.pending_count = unreadable_count + undelivered_count
                 break
             if unreadable_count and not has_yielded:
@@ -72,7 +84,7 @@ class PullIterator(Iterator[Segment]):
     def _open_deliveries(self) -> Iterator[Segment]:
         """Yield the readable deliveries. Each is opened only in its turn, so one pruned meanwhile is dropped."""
         unyielded = self._session.unyielded
-        read_timeout_seconds = max(self._timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
+        read_timeout_seconds = clamp_socket_timeout(self._timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
         for delivery in self._list_deliveries():
             if not self._remaining_count or delivery.segment.id not in unyielded:
                 continue
@@ -85,6 +97,4 @@ class PullIterator(Iterator[Segment]):
             except (UnavailableError, NotFoundError):
                 continue  # R17: it stays unyielded, so no commit covers it.
             else:
-                del unyielded[delivery.segment.id]
-                self._remaining_count -= 1
                 yield Segment(delivery.segment, data, redelivered=delivery.redelivered)

@@ -1,6 +1,7 @@
 """An agent process's half of the delivery protocol (R14, R15), free of I/O."""
 
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 from replayhub.transport.messages.agent import (
@@ -27,20 +28,26 @@ class ClientSession:
         self.pending_open: OpenAgent | None = OpenAgent(agent_name, self.id, start)
         self.committed: Checkpoint | None = None
         self.unyielded: dict[str, Delivery] = {}  # Handed to this process, and kept for its next pull.
+        self.uncommitted_ids: deque[str] = deque(maxlen=MAX_BATCH_ID_COUNT)  # The latest yielded since `committed`.
         self.pull_number = 0
         self._batch_number = 1
         self._create_id = create_id
 
-    def begin_reopen(self, checkpoint: Checkpoint | None) -> None:
+    def begin_reopen(self, checkpoint: Checkpoint | None, yielded_ids: Iterable[str] = ()) -> None:
         """Replace this session by one that starts from `checkpoint`, unless another process has taken over."""
         self.pending_open = OpenAgent(
-            self.agent_name, self._create_id(), checkpoint=checkpoint, previous_session=self.id
+            self.agent_name,
+            self._create_id(),
+            checkpoint=checkpoint,
+            previous_session=self.id,
+            yielded_ids=list(yielded_ids),
         )
 
     def complete_open(self, request: OpenAgent, committed: Checkpoint) -> None:
-        self.id, self.committed, self.pending_open = request.session, committed, None
         self.unyielded.clear()
+        self.uncommitted_ids = deque(request.yielded_ids, maxlen=MAX_BATCH_ID_COUNT)
         self._batch_number = 1
+        self.id, self.committed, self.pending_open = request.session, committed, None
 
     @property
     def is_full(self) -> bool:
@@ -52,8 +59,13 @@ class ClientSession:
         return Pull(self.agent_name, self.id, self._batch_number, self.pull_number, batch_size, tasks, wait_seconds)
 
     def receive_batch(self, batch: PullBatch) -> None:
-        self.unyielded.update((delivery.segment.id, delivery) for delivery in batch.deliveries)
+        # No call separates the two assignments, so a KeyboardInterrupt cannot cause a received batch to be repeated.
+        self.unyielded |= {delivery.segment.id: delivery for delivery in batch.deliveries}
         self._batch_number = batch.next_batch_number
+
+    def mark_yielded(self, segment_id: str) -> None:
+        del self.unyielded[segment_id]
+        self.uncommitted_ids.append(segment_id)
 
     def describe_progress(self, request_type: type[ProgressRequest]) -> ProgressRequest:
         return request_type(self.agent_name, self.id, self._batch_number, list(self.unyielded))

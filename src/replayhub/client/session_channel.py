@@ -1,9 +1,10 @@
 """Sends the requests of a `ClientSession`, and reopens the session if the site has lost it."""
 
 import os
+import threading
 from collections.abc import Callable
 
-from replayhub.client.connection import SiteConnection
+from replayhub.client.connection import SiteConnection, clamp_socket_timeout
 from replayhub.client.session import ClientSession
 from replayhub.errors import InvalidRequestError, NotFoundError
 from replayhub.transport.messages.agent import Checkpoint, Commit, GetDiskGeneration, OpenAgent, SessionRequest
@@ -15,6 +16,7 @@ class SessionChannel:
         self.connection = connection
         self.session = session
         self.is_closed = False
+        self._lock = threading.RLock()
         self._auto_commit = auto_commit
         self._process_id = os.getpid()
 
@@ -23,6 +25,11 @@ class SessionChannel:
             raise InvalidRequestError(f"Agent {self.session.agent_name} is closed.")
         if self._process_id != os.getpid():
             raise InvalidRequestError("An Agent cannot be used after a fork. Give workers agent.create_reader().")
+
+    def hold_session(self) -> "threading.RLock":
+        """Exclude other threads, from a read of `session` until the site's response is applied to it."""
+        self.check_usable()  # After a fork, the lock may belong to a thread that no longer exists.
+        return self._lock
 
     def open_session(self) -> None:
         self.check_usable()
@@ -34,22 +41,25 @@ class SessionChannel:
                 raise
 
     def _send_open(self, request: OpenAgent) -> Checkpoint:
-        channel, timeout_seconds = self.connection.channel, max(1.0, self.connection.timeout_seconds)
+        channel, timeout_seconds = self.connection.channel, clamp_socket_timeout(self.connection.timeout_seconds)
         request.disk_generation = channel.call(GetDiskGeneration(), timeout_seconds)
         return channel.call(request, timeout_seconds)
 
     def call(self, create_request: Callable[[], SessionRequest[R]]) -> R:
-        self.open_session()
-        try:
+        with self.hold_session():
+            self.open_session()
+            try:
+                return self.connection.call(create_request())
+            except NotFoundError:
+                # The site was rebuilt. This process knows its progress better than the mirror on the hubs does.
+                self.session.begin_reopen(self.session.committed, self.session.uncommitted_ids)
+            self.open_session()
             return self.connection.call(create_request())
-        except NotFoundError:
-            # The site was rebuilt. This process knows its latest commit better than the mirror on the hubs does.
-            self.session.begin_reopen(self.session.committed)
-        self.open_session()
-        return self.connection.call(create_request())
 
     def commit(self) -> None:
-        self.session.committed = self.call(lambda: self.session.describe_progress(Commit))
+        with self.hold_session():
+            self.session.committed = self.call(lambda: self.session.describe_progress(Commit))
+            self.session.uncommitted_ids.clear()
 
     def commit_if_automatic(self) -> None:
         if self._auto_commit:

@@ -63,9 +63,12 @@ class Deliverer:
                 raise ConflictError(f"Pull {request.pull_number} ended when pull {first_request.pull_number} began.")
             if (request.pull_number, request.tasks) == (first_request.pull_number, first_request.tasks):
                 return scan
-        scan = PullScan(self._node, self._prefetcher, self._outbox.find_published, cursor, request.tasks)
+        scan = self._create_scan(cursor, request.tasks)
         self._scans[request.agent] = request, scan
         return scan
+
+    def _create_scan(self, cursor: Cursor, tasks: list[str] | None) -> PullScan:
+        return PullScan(self._node, self._prefetcher, self._outbox.find_published, cursor, tasks)
 
     async def _hand_over(
         self, cursor: Cursor, request: Pull, scan: PullScan, batch: dict[str, Candidate]
@@ -101,4 +104,7 @@ class Deliverer:
 
     async def handle_count_pending(self, _principal: Principal, request: CountPending) -> int:
         cursor, _ = self._sessions.get_session(request)
-        return self._scans[request.agent][1].count_pending(cursor) if request.agent in self._scans else 0
+        first_request, scan = self._scans.get(request.agent, (None, None))
+        if not (first_request and scan and first_request.session == request.session):
+            scan = self._create_scan(cursor, request.tasks)
+        return scan.count_pending(cursor)

@@ -104,10 +104,11 @@ class Sessions:
                 "Retire one with 'replayhub agent remove'."
             )
         # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
+        delivered = committed | DotSet(self._find_positions(request.yielded_ids))
         return replace(
             cursor,
-            handed=cursor.handed | committed,
-            delivered=committed,
+            handed=cursor.handed | delivered,
+            delivered=delivered,
             committed=committed,
             session=Session(request.session),
             fenced_session_ids=_list_ended_sessions(cursor),

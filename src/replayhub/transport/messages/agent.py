@@ -47,6 +47,7 @@ class OpenAgent(SessionRequest[Checkpoint]):
     checkpoint: Checkpoint | None = None  # Becomes the committed cursor.
     previous_session: Name | None = None  # If set, raise AgentFencedError instead of fencing any session but this one.
     disk_generation: int | None = None  # If set, a delayed copy of this request cannot fence anyone after a rebuild.
+    yielded_ids: SegmentIds = []  # What `previous_session` yielded after `checkpoint`. It does not come again.
 
 
 class Delivery(msgspec.Struct, gc=False):
@@ -79,6 +80,8 @@ class Pull(SessionRequest[PullBatch]):
 
 class CountPending(SessionRequest[int]):
     """Asks how many segments the latest pull has not delivered. Above 10,000 the count is an upper bound."""
+
+    tasks: Names | None = None  # Those of the pull, in case the site has restarted since.
 
 
 class CreateCheckpoint(SessionRequest[Checkpoint]):
