@@ -4,7 +4,6 @@ import math
 import operator
 import os
 import secrets
-from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NoReturn, Self, SupportsIndex
 
@@ -14,7 +13,7 @@ from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, SiteC
 from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
 from replayhub.client.pull import PullIterator
 from replayhub.client.reader import Reader, normalize_tasks
-from replayhub.client.receipts import Receipt, publish_segment, request_statuses
+from replayhub.client.receipts import Receipt, UnconfirmedSegments, publish_segment
 from replayhub.client.session import ClientSession
 from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import (
@@ -29,11 +28,10 @@ from replayhub.transport.messages.agent import (
     Checkpoint,
     CreateCheckpoint,
     Flush,
-    GetReceipts,
     RejectSegment,
     Start,
 )
-from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, MAX_TEXT_LENGTH
+from replayhub.transport.messages.base import MAX_TEXT_LENGTH
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 
 DEFAULT_PULL_TIMEOUT_SECONDS = 10.0
@@ -66,7 +64,7 @@ class Agent:
         self.site = next(iter(self._connection.channel.kit.urls))
         self._session = ClientSession(name, start, secrets.token_hex)
         self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)
-        self._unflushed_ids: deque[str] = deque(maxlen=MAX_BATCH_ID_COUNT)
+        self._unconfirmed = UnconfirmedSegments(self._connection)
         self._channel.open_session()
 
     def __enter__(self) -> Self:
@@ -89,19 +87,19 @@ class Agent:
         """Publish columns of equal row count, and return once they are durable in the site's outbox."""
         self._channel.check_usable()
         receipt = publish_segment(self._connection, self.name, arrays, task)
-        self._unflushed_ids.append(receipt.segment_id)
+        self._unconfirmed.add_segment(receipt.segment_id)
         return receipt
 
     def flush(self, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
         """Wait until everything published under this name is saved or pruned. Raise TimeoutError otherwise."""
-        deadline = Deadline(timeout)
+        deadline, segment_ids = Deadline(timeout), self._unconfirmed.list_ids()
         try:
-            while queued_count := self._connection.call(Flush(self.name, deadline.poll_seconds), deadline):
+            while queued_count := (
+                self._connection.call(Flush(self.name, deadline.poll_seconds), deadline)
+                or self._unconfirmed.count_queued(segment_ids, deadline)  # A lost outbox is empty too.
+            ):
                 if not deadline.remaining_seconds:
                     raise WaitTimeoutError(f"{queued_count} segments were not saved within {timeout:g} s.")
-            # An outbox is also empty after the loss of its disk.
-            segment_ids = [self._unflushed_ids.popleft() for _ in range(len(self._unflushed_ids))]
-            request_statuses(self._connection, GetReceipts(segment_ids), deadline)
         except UnavailableError as error:
             raise WaitTimeoutError(f"The site did not confirm the flush within {timeout:g} s. {error}") from error
 

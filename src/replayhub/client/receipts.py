@@ -8,23 +8,56 @@ from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, SiteC
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import GetReceipts
-from replayhub.transport.messages.base import Upload
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Upload
 
 ReceiptStatus = Literal["queued", "saved", "pruned"]
 
 
-def request_statuses(
-    connection: SiteConnection, request: GetReceipts, deadline: Deadline | None
-) -> list[ReceiptStatus]:
-    statuses: list[ReceiptStatus] = []
-    for segment_id, status in zip(request.ids, connection.call(request, deadline), strict=True):
-        if status == "unknown":
-            raise NotFoundError(
-                f"Segment {segment_id} is not saved, and the site no longer has it, because its outbox was lost, "
-                "damaged or discarded. Publish it again."
-            )
-        statuses.append(status)
-    return statuses
+def _create_loss_error(segment_ids: list[str]) -> NotFoundError:
+    return NotFoundError(
+        f"Segment {', '.join(segment_ids)} is not saved, and the site no longer has it, because its outbox was lost, "
+        "damaged or discarded. Publish it again."
+    )
+
+
+class UnconfirmedSegments:
+    """What a process has published, until it is known to be saved or pruned, or its loss has been reported."""
+
+    def __init__(self, connection: SiteConnection) -> None:
+        self._connection = connection
+        self._ids: dict[str, None] = {}
+        self._compaction_count = MAX_BATCH_ID_COUNT
+
+    def list_ids(self) -> list[str]:
+        return list(self._ids)
+
+    def add_segment(self, segment_id: str) -> None:
+        self._ids[segment_id] = None
+        if len(self._ids) >= self._compaction_count:  # Bounds the memory of a process that never flushes.
+            with contextlib.suppress(UnavailableError):
+                self._remove_confirmed(self.list_ids(), Deadline(0))
+            self._compaction_count = MAX_BATCH_ID_COUNT + 2 * len(self._ids)
+
+    def count_queued(self, segment_ids: list[str], deadline: Deadline) -> int:
+        """Return how many of `segment_ids` are queued. Raise NotFoundError, once, for those that are lost."""
+        statuses = self._remove_confirmed(segment_ids, deadline)
+        if lost_ids := [segment_id for segment_id, status in statuses.items() if status == "unknown"]:
+            for segment_id in lost_ids:
+                self._ids.pop(segment_id, None)
+            raise _create_loss_error(lost_ids)
+        return len(statuses)
+
+    def _remove_confirmed(self, segment_ids: list[str], deadline: Deadline) -> dict[str, str]:
+        """Forget the saved and pruned ones among `segment_ids`, and return the statuses of the others."""
+        statuses: dict[str, str] = {}
+        for start in range(0, len(segment_ids), MAX_BATCH_ID_COUNT):
+            request = GetReceipts(segment_ids[start : start + MAX_BATCH_ID_COUNT], deadline.poll_seconds)
+            for segment_id, status in zip(request.ids, self._connection.call(request, deadline), strict=True):
+                if status in {"saved", "pruned"}:
+                    self._ids.pop(segment_id, None)
+                else:
+                    statuses[segment_id] = status
+        return statuses
 
 
 class Receipt:
@@ -40,7 +73,13 @@ class Receipt:
     @property
     def status(self) -> ReceiptStatus:
         """The present status, as the site reports it."""
-        return request_statuses(self._connection, GetReceipts([self.segment_id]), None)[0]
+        return self._request_status(0.0, None)
+
+    def _request_status(self, wait_seconds: float, deadline: Deadline | None) -> ReceiptStatus:
+        (status,) = self._connection.call(GetReceipts([self.segment_id], wait_seconds), deadline)
+        if status == "unknown":
+            raise _create_loss_error([self.segment_id])
+        return status
 
     def wait(self, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
         """Return once two hubs have stored the segment. Raise TimeoutError or SegmentPrunedError otherwise."""
@@ -48,8 +87,7 @@ class Receipt:
         message = f"Segment {self.segment_id} was not saved within {timeout:g} s. The site keeps retrying."
         while True:
             try:
-                request = GetReceipts([self.segment_id], deadline.poll_seconds)
-                (status,) = request_statuses(self._connection, request, deadline)
+                status = self._request_status(deadline.poll_seconds, deadline)
             except UnavailableError as error:
                 raise WaitTimeoutError(f"{message} {error}") from error
             if status == "saved":

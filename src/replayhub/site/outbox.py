@@ -19,6 +19,7 @@ logger = logging.getLogger(__name__)
 
 MAX_ENTRY_COUNT = 100_000
 FULL_WAIT_SECONDS = 1.0
+UNKNOWN_AGENT = "unknown"  # For a file whose row was lost. Any agent may have published it.
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS publications (
@@ -57,7 +58,7 @@ class Outbox:
         for segment_id in (segment_id for shard in SHARDS for segment_id in volume.list_ids(shard)):
             if status := volume.get_status(segment_id):
                 rows = self._database.query("SELECT time, agent FROM publications WHERE id = unhex(?)", segment_id)
-                for time, agent_name in rows or [(self._node.environment.get_wall_time(), "unknown")]:
+                for time, agent_name in rows or [(self._node.environment.get_wall_time(), UNKNOWN_AGENT)]:
                     publications.append((time, Upload(segment_id, status.size, agent_name)))
         for time, upload in sorted(publications, key=lambda publication: publication[0]):
             self._insert_entry(upload, time)
@@ -185,7 +186,8 @@ class Outbox:
 
     async def handle_flush(self, _principal: Principal, request: Flush) -> int:
         def count_queued() -> int:
-            return sum(request.agent in entry.agent_names for entry in self.entries.values())
+            agent_names = {request.agent, UNKNOWN_AGENT}
+            return sum(not agent_names.isdisjoint(entry.agent_names) for entry in self.entries.values())
 
         await self.changed.wait_until(lambda: count_queued() == 0, request.wait_seconds)
         return count_queued()
