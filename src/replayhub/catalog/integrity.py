@@ -1,0 +1,55 @@
+"""Detects two kinds of damage that SQLite accepts: lost or altered rows, and a WAL beside another database file."""
+
+import os
+import zlib
+from pathlib import Path
+from typing import Any
+
+import apsw
+
+APPLICATION_ID_OFFSET = 68  # In the header of an SQLite database file.
+
+
+def read_file_epoch(path: Path) -> int:
+    """Return the durable `application_id` of a database file that is not open, regardless of its WAL.
+
+    The first commit after a checkpoint sets it to the file's value plus one. So the value seen through the WAL equals
+    the file's, or exceeds it by one, unless one of the two files was restored without the other.
+    """
+    if not path.exists():
+        return 0
+    with path.open("rb") as file:
+        os.fsync(file.fileno())  # A killed checkpoint may have left the header unsynced.
+        return int.from_bytes(os.pread(file.fileno(), 4, APPLICATION_ID_OFFSET))
+
+
+def enable_table_checksums(connection: apsw.Connection) -> None:
+    connection.create_scalar_function("compute_row_checksum", _compute_row_checksum, deterministic=True)
+    connection.pragma("recursive_triggers", "on")  # Otherwise, REPLACE fires no delete trigger.
+
+
+def maintain_table_checksum(connection: apsw.Connection, table: str, condition: str) -> bool:
+    """Keep a checksum of the rows of `table` that satisfy `condition`, and return whether it matches them now.
+
+    The triggers are temporary, so only the writes of `connection` update the checksum.
+    """
+    names = [name for (name,) in connection.execute("SELECT name FROM pragma_table_info(?)", (table,))]
+    checksum = f"compute_row_checksum({', '.join(f'CAST({{row}}.{name} AS BLOB)' for name in names)})"
+    key = f"'checksum/{table}'"
+    sum_query = f"SELECT coalesce(sum({checksum}), 0) FROM {table} WHERE {condition}".format(row=table)
+    connection.execute(f"INSERT OR IGNORE INTO node_state VALUES ({key}, ({sum_query}))")
+    for event, row, sign in (
+        ("INSERT", "new", "+"),
+        ("UPDATE", "new", "+"),
+        ("UPDATE", "old", "-"),
+        ("DELETE", "old", "-"),
+    ):
+        connection.execute(
+            f"CREATE TEMP TRIGGER IF NOT EXISTS {table}_{event}_{row} AFTER {event} ON main.{table} WHEN {condition} "
+            f"BEGIN UPDATE node_state SET value = value {sign} {checksum} WHERE key = {key}; END".format(row=row)
+        )
+    return bool(connection.execute(f"SELECT value = ({sum_query}) FROM node_state WHERE key = {key}").get)
+
+
+def _compute_row_checksum(*columns: Any) -> int:
+    return zlib.crc32(b"\0".join(column or b"" for column in columns))
