@@ -95,7 +95,10 @@ class Catalog(CatalogView):
             rows.clear_gaps(transaction, records)
             for kind in Kind:
                 selected = {position: body for position, body in bodies.items() if self.get_kind_at(position) == kind}
+                totals = self.get_totals(transaction)
                 self._apply(transaction, kind, selected)
+                if kind == Kind.ADD:  # These adds were counted when they took effect.
+                    transaction.set_value("catalog_totals", totals)
             for position in bodies:
                 transaction.on_commit(functools.partial(self.damaged_positions.discard, position))
             self._announce_rewrite(transaction, list(bodies))

@@ -15,6 +15,7 @@ from typing import Any, NoReturn, TypeVar
 import apsw
 import msgspec
 
+from replayhub.catalog.integrity import enable_table_checksums, maintain_table_checksum, read_file_epoch
 from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation
 from replayhub.errors import ConfigurationError, ReplayHubError, StorageFullError, UnavailableError
 
@@ -98,10 +99,11 @@ class Database(Reader):
         self._damage: str | None = None
         self._is_stopped = False
         self._wal_page_count = 0
+        self._file_epoch = read_file_epoch(path)
         self._writer = apsw.Connection(str(path))
         try:
             self.commit_count = self._initialize_writer(path)
-        except _DAMAGE_ERRORS as error:
+        except (*_DAMAGE_ERRORS, DatabaseDamagedError) as error:
             self._writer.close()
             raise DatabaseDamagedError(str(error)) from error
         super().__init__(apsw.Connection(str(path), flags=apsw.SQLITE_OPEN_READONLY), self._stop_as_damaged)
@@ -113,6 +115,8 @@ class Database(Reader):
                 f"{path} has format version {version}, but this release reads up to {FORMAT_VERSION}. "
                 "Upgrade replayhub."
             )
+        if self._writer.pragma("application_id") - self._file_epoch not in {0, 1}:
+            raise DatabaseDamagedError("the database file and its write-ahead log are from different times")
         self._writer.pragma("journal_mode", "wal")
         self._writer.pragma("synchronous", "full")
         self._writer.pragma("temp_store", "memory")
@@ -121,12 +125,22 @@ class Database(Reader):
         self._writer.set_wal_hook(self._record_wal_size)  # Replaces automatic checkpoints.
         if version == 0:
             self.create_tables(f"{_SCHEMA}; PRAGMA user_version = {FORMAT_VERSION}")
+        enable_table_checksums(self._writer)
+        self.protect_table("node_state", "typeof({row}.value) != 'integer'")  # Not the checksums or the commit count.
         return self._writer.execute("SELECT value FROM node_state WHERE key = 'commit_count'").get or 0
 
     def create_tables(self, schema: str) -> None:
         """Apply an idempotent `schema`. Call it only before `run`."""
         with self._writer:
             self._writer.execute(schema)
+
+    def protect_table(self, table: str, condition: str = "true") -> None:
+        """Verify a small table whose rows no other node can repair. Call it before `run`, and before reading it."""
+        try:
+            if not maintain_table_checksum(self._writer, table, condition):
+                raise DatabaseDamagedError(f"rows of the table {table} are lost or altered")
+        except _DAMAGE_ERRORS as error:
+            raise DatabaseDamagedError(str(error)) from error
 
     def close(self) -> None:
         self._connection.close()
@@ -163,7 +177,7 @@ class Database(Reader):
                 try:
                     await self._commit_batch(batch)
                     if self._wal_page_count >= CHECKPOINT_PAGE_COUNT:
-                        await self._run_blocking(self._writer.wal_checkpoint)
+                        await self._run_checkpoint()
                 except apsw.FullError:
                     if self._writer.in_transaction:
                         self._writer.execute("ROLLBACK")
@@ -174,6 +188,11 @@ class Database(Reader):
         finally:
             self._is_stopped = True
             _fail_writes(batch + self._queue, UnavailableError("The node is stopping."))
+
+    async def _run_checkpoint(self) -> None:
+        frame_count, copied_count = await self._run_blocking(self._writer.wal_checkpoint)
+        if copied_count == frame_count >= 0:
+            self._file_epoch = self._writer.pragma("application_id")
 
     async def _commit_batch(self, batch: list[_Write]) -> None:
         completed = []
@@ -196,6 +215,8 @@ class Database(Reader):
             future.set_result(result)
 
     async def _commit_durably(self) -> None:
+        if self._writer.execute("PRAGMA application_id").get == self._file_epoch:
+            self._writer.pragma("application_id", self._file_epoch + 1)
         commit_count = self.commit_count + 1
         self._writer.execute("INSERT OR REPLACE INTO node_state VALUES ('commit_count', ?)", (commit_count,))
 

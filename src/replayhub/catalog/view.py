@@ -40,6 +40,7 @@ class Lookup:
 class CatalogView:
     def __init__(self, database: Database, initial_settings: Iterable[Setting]) -> None:
         database.create_tables(rows.SCHEMA)
+        database.protect_table("streams")
         self.database = database
         self.changed = Signal()
         self.settings = Settings(initial_settings)

@@ -48,6 +48,8 @@ _Details = tuple[Session | None, tuple[str, ...], dict[str, str], float | None]
 class CursorStore:
     def __init__(self, database: Database) -> None:
         database.create_tables(_SCHEMA)
+        database.protect_table("cursors")
+        database.protect_table("removed_agents")
         self.locks = KeyedLock()  # Held from the read of a cursor until its replacement is stored.
         self.by_agent: dict[str, Cursor] = {}
         self._database = database
