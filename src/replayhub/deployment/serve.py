@@ -40,6 +40,7 @@ from replayhub.transport.server import Endpoint
 
 logger = logging.getLogger(__name__)
 
+DELETION_CHECK_INTERVAL_SECONDS = 1.0
 DISK_THREAD_COUNT = 64
 MAX_HUB_TLS_THREAD_COUNT = 8
 EXIT_TIMEOUT_SECONDS = 30.0
@@ -149,14 +150,23 @@ class _NodeProcess:
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         node.start_task(repeat_forever(renewer.check_credentials, renewal.CHECK_INTERVAL_SECONDS))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
-                        await stop_requested.wait()
+                        await self._wait_for_stop_or_deletion(stop_requested)
             except* DatabaseDamagedError as group:
                 path = self._data.set_database_aside()
                 logger.error("The catalog is damaged (%s). It was moved to %s.", group.exceptions[0], path)
 
+    async def _wait_for_stop_or_deletion(self, stop_requested: asyncio.Event) -> None:
+        inodes = self._data.list_inodes()
+        while None not in inodes and inodes == await run_in_thread(self._data.list_inodes):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(stop_requested.wait(), DELETION_CHECK_INTERVAL_SECONDS)
+                return
+        logger.error("Files in %s were deleted or replaced. Opening the directory again.", self._data.path)
+
     @contextlib.contextmanager
     def _open_environment(self) -> Iterator[Environment]:
         data = self._data
+        data.check_locked()
         durable_volume = DiskVolume(data.path / "segments", is_durable=True)
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.allocate_reserve()

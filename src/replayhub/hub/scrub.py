@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 
-from replayhub.concurrency import RateLimiter
+from replayhub.concurrency import RateLimiter, gather_all
 from replayhub.hub.replica_index import ReplicaState, split_by_size
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.names import validate_segment_id
@@ -30,13 +30,28 @@ class Scrubber:
         self._replicas = replicas
         self._rate_limiter = RateLimiter(bytes_per_second)
         self._interval_seconds = interval_seconds
+        self._has_reconciled = False
 
     async def adopt_all_files(self) -> None:
         for shard in SHARDS:
             await self._replicas.adopt_files(shard)
 
+    async def _reconcile_files(self) -> None:
+        """Find, without reading any file, the files and rows that were deleted while the hub was not running."""
+        await self.adopt_all_files()
+        last_id = ""
+        while page := self._replicas.index.list_page(last_id, PAGE_REPLICA_COUNT):
+            last_id = page[-1].id
+            missing_ids = await self._environment.run_blocking(
+                lambda: [replica.id for replica in page if not self._replicas.has_file(replica)]
+            )
+            await gather_all(*map(self._replicas.verify_replica, missing_ids))
+
     async def advance_pass(self) -> None:
         """Scrub the next page. Progress is stored, so frequent restarts cannot keep a pass from finishing."""
+        if not self._has_reconciled:
+            await self._reconcile_files()
+            self._has_reconciled = True
         database, get_wall_time = self._environment.database, self._environment.get_wall_time
         progress = database.get_value("scrub", _Progress)
         last_id = None

@@ -19,6 +19,7 @@ from replayhub.store.disk import sync_path
 MARKER_VERSION = 1
 RESERVE_FILE_BYTES = 24 * 1024 * 1024
 
+_WATCHED_NAMES = ("catalog.db", "catalog.db-wal", "segments/tmp", "cache/tmp")
 _MARKER = struct.Struct("<QQQQ")  # Version, inode number, change time in nanoseconds, commit count.
 
 
@@ -57,6 +58,20 @@ class DataDirectory:
     def close(self) -> None:
         self._marker.close()
         self._identity.close()
+
+    def list_inodes(self) -> list[int | None]:
+        """Return a value that changes when the database or a volume is deleted or replaced."""
+        return [self._get_inode(name) for name in _WATCHED_NAMES]
+
+    def _get_inode(self, name: str) -> int | None:
+        try:
+            return (self.path / name).stat().st_ino
+        except FileNotFoundError:
+            return None
+
+    def check_locked(self) -> None:
+        if self._get_inode("identity") != os.fstat(self._identity.fileno()).st_ino:
+            raise ConfigurationError(f"The data directory {self.path} was deleted or replaced. Start the node again.")
 
     def is_stale(self, commit_count: int) -> bool:
         """Return whether a database with `commit_count` commits may lack something that this node acknowledged."""
