@@ -49,10 +49,11 @@ class PullIterator(Iterator[Segment]):
     def _generate_segments(self) -> Iterator[Segment]:
         deadline, is_finished, has_requested = Deadline(self._timeout_seconds), False, False
         while self._remaining_count:
-            has_yielded = False
+            has_yielded, session_id = False, self._session.id
             for segment in self._open_deliveries():
                 yield segment
                 deadline, has_yielded = Deadline(self._timeout_seconds), True
+            is_finished &= session_id == self._session.id  # A session that was reopened meanwhile has a new scan.
             unreadable_count = len(self._list_deliveries())
             if not self._remaining_count or (is_finished and not unreadable_count):
                 break
