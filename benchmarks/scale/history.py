@@ -6,11 +6,12 @@ Segment number N is always the same valid segment of about 130 bytes, so a scena
 import asyncio
 import contextlib
 import functools
+import io
 import itertools
 import random
 import shutil
 import tempfile
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -91,23 +92,26 @@ def build_catalog(cache_directory: Path, segment_count: int, stream_count: int) 
     return path
 
 
-def write_replicas(data_path: Path, contents: Iterable[bytes]) -> None:
-    """Store segments as new replicas. The hub confirms their second copies when it starts."""
+def write_home_replicas(segment_count: int, generations: Mapping[str, int], hub_name: str, data_path: Path) -> None:
+    """Give a stopped hub the files of its home segments, with rows that name the other home and its disk generation."""
     volume = DiskVolume(data_path / "segments", is_durable=False)
+    placement = Placement(dict.fromkeys(generations, 1))
+    partners: dict[str, str] = {}
+    uploads = []
+    for number in range(segment_count):
+        if hub_name in (homes := placement.select_homes(segment_id := get_segment_id(number))):
+            (partners[segment_id],) = set(homes) - {hub_name}
+            with io.FileIO(volume.prepare_path(segment_id), "w") as file:
+                uploads.append(Upload(segment_id, file.write(get_content(number))))
 
-    def write_file(content: bytes) -> Upload:
-        segment_id = blake3(content).hexdigest()
-        Path(volume.prepare_path(segment_id)).write_bytes(content)
-        return Upload(segment_id, len(content))
-
-    async def insert_rows() -> None:
+    async def write_rows() -> None:
         async with open_database(data_path / "catalog.db") as database:
-            await ReplicaIndex(database).insert_held(sorted(map(write_file, contents), key=lambda upload: upload.id))
+            index = ReplicaIndex(database)
+            await index.insert_held(sorted(uploads, key=lambda upload: upload.id))
+            settled = (
+                replica._replace(partner=partners[replica.id], partner_generation=generations[partners[replica.id]])
+                for replica in index.list_page("", len(uploads))
+            )
+            await index.record_attempts(settled, unsettled=[])
 
-    asyncio.run(insert_rows())
-
-
-def write_home_replicas(segment_count: int, hub_names: Sequence[str], hub_name: str, data_path: Path) -> None:
-    placement = Placement(dict.fromkeys(hub_names, 1))
-    numbers = (number for number in range(segment_count) if hub_name in placement.select_homes(get_segment_id(number)))
-    write_replicas(data_path, map(get_content, numbers))
+    asyncio.run(write_rows())

@@ -74,13 +74,13 @@ class ScaleNetwork(LocalNetwork):
         nodes = (node for node in self.nodes.values() if node.role == role)
         return sorted(nodes, key=lambda node: (len(node.name), node.name))
 
-    def run_command(self, *arguments: str) -> None:
-        """Run an operator's command, which must succeed."""
+    def run_command(self, *arguments: str, should_succeed: bool = True) -> str:
+        """Run an operator's command, and return its output."""
         command = [sys.executable, "-m", "replayhub", *arguments, "--kit", str(self.directory / ADMIN_KIT_NAME)]
         result = subprocess.run(command, capture_output=True, text=True)
-        require(
-            result.returncode == 0, f"{arguments} succeeds; it printed {result.stdout[-500:]}{result.stderr[-500:]}"
-        )
+        output = f"{result.stdout[-500:]}{result.stderr[-500:]}"
+        require((result.returncode == 0) == should_succeed, f"another exit status of {arguments}, which said {output}")
+        return result.stdout
 
 
 @contextlib.contextmanager

@@ -13,8 +13,9 @@ from benchmarks.scale import history
 from benchmarks.scale.agent import measure_mirroring
 from benchmarks.scale.network import (
     Scale,
-    count_faults,
+    ScaleNetwork,
     create_network,
+    create_site_channel,
     get_status,
     read_peak_megabytes,
     report_duration,
@@ -24,10 +25,12 @@ from benchmarks.scale.network import (
     wait_until,
 )
 from benchmarks.scale.restart import measure_restart
+from replayhub.catalog.vectors import VectorSummary
 from replayhub.client.listing import iterate_segments
 from replayhub.deployment.local_network import LocalNode
-from replayhub.transport.messages.admin import ScrubReplicas
+from replayhub.hub.repair import TOPOLOGY_INTERVAL_SECONDS
 from replayhub.transport.messages.status import ListSegments
+from replayhub.transport.messages.sync import Sync
 
 DELETED_FILE_COUNT = 3000
 PULLED_COUNT = 3000
@@ -40,6 +43,22 @@ def _wait_until_replicated(hubs: list[LocalNode], segment_count: int) -> None:
         return is_idle and sum(status.replica_count for status in statuses) == 2 * segment_count
 
     wait_until(is_replicated, "two confirmed replicas of every segment", 0.5)
+
+
+def _write_payloads(hubs: list[LocalNode], site: LocalNode, segment_count: int) -> None:
+    """The hubs run once before, because that creates the disk generations to which replicas refer."""
+    start_nodes(hubs)
+    request = Sync(VectorSummary({}), id_limit=0)
+    generations = {hub.name: create_site_channel(site, hub).call(request).hub.disk.generation for hub in hubs}
+    time.sleep(6 * TOPOLOGY_INTERVAL_SECONDS)
+    for hub in hubs:
+        hub.stop()
+    with ProcessPoolExecutor(len(hubs)) as pool:
+        write_replicas = functools.partial(history.write_home_replicas, segment_count, generations)
+        list(pool.map(write_replicas, generations, [hub.directory / "data" for hub in hubs]))
+    os.sync()
+    start_nodes(hubs)
+    _wait_until_replicated(hubs, segment_count)
 
 
 def _measure_new_agent(site: LocalNode, name: str, tasks: list[str] | None) -> None:
@@ -56,14 +75,16 @@ def _measure_new_agent(site: LocalNode, name: str, tasks: list[str] | None) -> N
         report_figure(f"its state_dict after {len(segments):,} segments", len(json.dumps(agent.state_dict())), "B")
 
 
-def _measure_scrub(hubs: list[LocalNode], segment_count: int) -> None:
+def _measure_verify(network: ScaleNetwork, segment_count: int) -> None:
+    hubs = network.list_nodes("hub")
     paths = random.sample(list(hubs[0].directory.glob("data/segments/??/*")), DELETED_FILE_COUNT)
     contents = {path: path.read_bytes() for path in paths}
     for path in paths:
         path.unlink()
-    with report_duration(f"scrub of one hub and repair of {len(paths):,} lost files"):
-        require(count_faults(hubs[0], ScrubReplicas) == len(paths), "the scrub finds every lost file")
+    with report_duration(f"verify, and repair of {len(paths):,} lost files"):
+        audits = json.loads(network.run_command("verify", "--json", should_succeed=False))["hubs"].values()
         _wait_until_replicated(hubs, segment_count)
+    require(sum(audit["replicas"]["checked_count"] for audit in audits) >= 2 * segment_count, "a scrub of every file")
     require(all(path.read_bytes() == content for path, content in contents.items()), "every lost file restored")
 
 
@@ -82,14 +103,7 @@ def _measure_rebuild(hub: LocalNode, segment_count: int, duration_seconds: float
 def run_scenario(scale: Scale, duration_seconds: float) -> None:
     with create_network(scale) as network:
         hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
-        names = [hub.name for hub in hubs]
-        with report_duration("writing the files"), ProcessPoolExecutor(len(hubs)) as pool:
-            write_replicas = functools.partial(history.write_home_replicas, scale.segment_count, names)
-            list(pool.map(write_replicas, names, [hub.directory / "data" for hub in hubs]))
-            os.sync()
-        with report_duration("first start until every replica's partner is confirmed"):
-            start_nodes(hubs)
-            _wait_until_replicated(hubs, scale.segment_count)
+        _write_payloads(hubs, site, scale.segment_count)
         measure_restart(hubs[0], scale.segment_count, duration_seconds)
         measure_mirroring(site, scale.segment_count)
         _measure_new_agent(site, "unfiltered", None)
@@ -97,9 +111,8 @@ def run_scenario(scale: Scale, duration_seconds: float) -> None:
         with report_duration("listing"):
             listed_count = sum(1 for _ in iterate_segments(hubs[0].create_channel().call, ListSegments()))
         require(listed_count == scale.segment_count, "a complete listing")
-        _measure_scrub(hubs, scale.segment_count)
-        for command in (("hub", "check-stop", names[0]), ("verify",)):
-            with report_duration(" ".join(command)):
-                network.run_command(*command)
+        _measure_verify(network, scale.segment_count)
+        with report_duration("hub check-stop"):
+            network.run_command("hub", "check-stop", hubs[1].name)
         report_figure("hubs' peak resident memory", max(map(read_peak_megabytes, hubs)), "MB")
         _measure_rebuild(hubs[0], scale.segment_count, duration_seconds)
