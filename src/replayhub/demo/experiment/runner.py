@@ -50,6 +50,9 @@ def run_experiment(
                 f"{len(results):3}/{len(keys)}  {name:10}  seed {seed}  "
                 f"error {result.metrics['mean_error']:5.2f}  {result.report.describe_outcome()}"
             )
+            for check in result.report.checks:
+                for violation in check.violations:
+                    show_progress(f"        {check.name}: {violation}")
     finally:
         listener.cancelled.set()
         executor.shutdown(cancel_futures=True)
