@@ -1,6 +1,8 @@
 """A node whose disk is full refuses segments, and still lists, syncs and prunes."""
 
+import contextlib
 import errno
+import functools
 import os
 import subprocess
 import sys
@@ -13,21 +15,34 @@ from replayhub.errors import StorageFullError
 from replayhub.transport.messages.admin import PruneSegments
 from tests.harness import create_segment, get_sorted_ids, publish_saved, pull_segments, upload_segment, wait_until
 
-MOUNT_SCRIPT = 'mount -t tmpfs -o size=200m tmpfs "$0" && exec "$@"'
+MOUNT_SCRIPT = 'mount -t tmpfs -o size=200m tmpfs "$0" && echo mounted && exec cat'
 
 
-def rebuild_on_small_disk(node):
-    """Restart `node` in a private mount namespace with a tmpfs as `data/`."""
-    prefix = ["unshare", "--map-root-user", "--mount", "sh", "-c", MOUNT_SCRIPT, node.data_path]
-    if subprocess.run([*prefix, "true"]).returncode:
-        pytest.skip("Unprivileged mount namespaces are not available.")
+def restart_in_namespace(node, namespace_process_id, *options):
     node.kill()
-    command = [*prefix, sys.executable, "-m", "replayhub", node.role, "serve", node.config_path, "--rebuild"]
+    prefix = ["nsenter", f"--target={namespace_process_id}", "--user", "--mount", "--preserve-credentials"]
+    command = [*prefix, sys.executable, "-m", "replayhub", node.role, "serve", node.config_path, *options]
     environment = os.environ | {"NO_PROXY": "127.0.0.1", PARENT_PIPE_VARIABLE: "1"}
     with node.log_path.open("ab") as log:
         node.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment)
     node.wait_until_ready()
-    node.data_path = Path(f"/proc/{node.process.pid}/root{node.data_path}")
+
+
+@pytest.fixture
+def rebuild_on_small_disk():
+    with contextlib.ExitStack() as stack:
+
+        def rebuild_on_small_disk(node):
+            """Give `node` a tmpfs as `data/`, in a private mount namespace. Return a function that restarts it."""
+            command = ["unshare", "--map-root-user", "--mount", "sh", "-c", MOUNT_SCRIPT, node.data_path]
+            process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            if not process.stdout.readline():
+                pytest.skip("Unprivileged mount namespaces are not available.")
+            restart_in_namespace(node, process.pid, "--rebuild")
+            node.data_path = Path(f"/proc/{process.pid}/root{node.data_path}")
+            return functools.partial(restart_in_namespace, node, process.pid)
+
+        yield rebuild_on_small_disk
 
 
 def fill_disk(path):
@@ -36,7 +51,7 @@ def fill_disk(path):
             file.write(bytes(2**20))
 
 
-def test_full_hub_refuses_uploads_and_still_syncs_and_prunes(start_network):
+def test_full_hub_refuses_uploads_and_still_syncs_and_prunes(start_network, rebuild_on_small_disk):
     network = start_network(3, 1)
     hub, agent = network.hubs[0], network.open_agent("producer")
     rebuild_on_small_disk(hub)
@@ -59,7 +74,33 @@ def test_full_hub_refuses_uploads_and_still_syncs_and_prunes(start_network):
     network.wait_until_settled([*segment_ids[5:], segment.id])
 
 
-def test_full_site_refuses_publications_and_skips_no_delivery(start_network):
+def test_hub_filled_by_uploads_restarts_lists_and_prunes(start_network, rebuild_on_small_disk):
+    """Borg needed free space to list or prune, so a full repository could not be emptied.
+
+    https://github.com/borgbackup/borg/issues/9573
+    """
+    network = start_network(2, 1, site_config={"prefetch_tasks": []})
+    hub = network.hubs[0]
+    restart_hub = rebuild_on_small_disk(hub)
+    channel, segment_ids = network.create_site_channel(network.sites[0], hub), []
+    with pytest.raises(StorageFullError):
+        while True:
+            upload_segment(channel, segment := create_segment(20_000_000))
+            segment_ids.append(segment.id)
+    assert not hub.list_temporary_files()
+    assert not hub.find_segment_files(segment.id)
+
+    restart_hub()
+
+    assert hub.list_segment_ids() == sorted(segment_ids)
+    with pytest.raises(StorageFullError):
+        upload_segment(channel, segment)
+    hub.channel.call(PruneSegments(segment_ids[:2], "recalled"))
+    wait_until(lambda: not any(map(hub.find_segment_files, segment_ids[:2])))
+    assert upload_segment(channel, segment) == "saved"
+
+
+def test_full_site_refuses_publications_and_skips_no_delivery(start_network, rebuild_on_small_disk):
     network = start_network(2, 2)
     rebuild_on_small_disk(network.sites[0])
     filler_path = network.sites[0].data_path / "filler"
