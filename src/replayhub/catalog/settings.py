@@ -128,6 +128,7 @@ class SchemaPolicy(Setting, frozen=True, kw_only=True):
 AnySetting = (
     RenewedToken | SiteAccess | TaskSchema | SchemaPolicy | HubMember | StorageCap | Credential | SiteRegistration
 )
+HUB_BOOTSTRAP_TYPES = (HubMember, Credential, RenewedToken, SiteAccess)  # Needed before a hub's first sync.
 S = TypeVar("S", bound=Setting)
 
 _decoder: msgspec.msgpack.Decoder[AnySetting] = msgspec.msgpack.Decoder(AnySetting)

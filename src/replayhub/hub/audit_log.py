@@ -12,6 +12,11 @@ PAGE_ID_COUNT = 8192
 
 _MEMBER_ACTIONS = {"active": "hub add", "leaving": "hub drain", "removed": "hub remove"}
 _ACCESS_ACTIONS = {"active": "site resume", "suspended": "site suspend", "revoked": "site revoke"}
+_OTHER_ACTIONS: dict[type[settings.Setting], str] = {
+    settings.SchemaPolicy: "schema policy",
+    settings.SiteRegistration: "site register",
+    settings.StorageCap: "set storage_cap",
+}
 
 
 async def handle_list_events(catalog: Catalog, _principal: Principal, request: ListAuditEvents) -> AuditPage:
@@ -47,6 +52,8 @@ def _describe_action(setting: settings.Setting) -> str | None:
             action = "operator reissue" if setting.role == "operator" else None  # A hub's is part of "hub add".
         case settings.RenewedToken():
             action = "token renew"
+        case settings.TaskSchema():
+            action = "schema set" if setting.columns else "schema remove"
         case _:
-            action = f"set {type(setting).__name__}"
+            action = _OTHER_ACTIONS.get(type(setting), f"set {type(setting).__name__}")
     return action

@@ -9,7 +9,12 @@ from typing import Any, TypeVar, cast
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.database import Transaction
-from replayhub.catalog.settings import AnySetting, Credential, HubMember, RenewedToken, Setting, SiteAccess
+from replayhub.catalog.settings import (
+    HUB_BOOTSTRAP_TYPES,
+    AnySetting,
+    HubMember,
+    Setting,
+)
 from replayhub.concurrency import repeat_forever
 from replayhub.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
 from replayhub.node.audit import CatalogAuditor
@@ -165,8 +170,7 @@ class Node(abc.ABC):
 
     def list_bootstrap_settings(self) -> list[AnySetting]:
         """Return what this node would need to reach its hubs with an empty catalog."""
-        hub_types = (HubMember, Credential, RenewedToken, SiteAccess)
-        needed_types = hub_types if self.catalog.settings.get(HubMember, self.name) else HubMember
+        needed_types = HUB_BOOTSTRAP_TYPES if self.catalog.settings.get(HubMember, self.name) else HubMember
         return [setting for setting in self.catalog.settings.list_settings() if isinstance(setting, needed_types)]
 
     def get_common_status(self) -> dict[str, Any]:

@@ -24,9 +24,11 @@ _MARKER = struct.Struct("<QQQQ")  # Version, inode number, change time in nanose
 
 
 def initialize_data_directory(path: Path, *, needs_recovery: bool = False) -> None:
-    """Create the directory of a node that has never run. With `needs_recovery`, it starts like a rebuilt node."""
+    """Create a node's data directory. With `needs_recovery`, it may exist, and the node starts like a rebuilt one."""
     directory = DataDirectory(path, rebuild=True)
-    if not needs_recovery:
+    if needs_recovery:
+        directory.mark_stale()
+    else:
         directory.record_commit(0)
     directory.close()
 
@@ -90,11 +92,14 @@ class DataDirectory:
             sync_path(self.path)
             self._is_marker_synced = True
 
-    def set_database_aside(self) -> Path:
-        """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
+    def mark_stale(self) -> None:
         self._marker.truncate(0)
         os.fsync(self._marker.fileno())
         self._is_marker_synced = False
+
+    def set_database_aside(self) -> Path:
+        """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
+        self.mark_stale()
         for suffix in ("-wal", "-shm", ""):
             with contextlib.suppress(FileNotFoundError):
                 (self.path / f"catalog.db{suffix}").replace(self.path / f"damaged.db{suffix}")
