@@ -1,0 +1,1 @@
+"""Compares ways to find the differences between two catalogs. See journal/digests.md."""
