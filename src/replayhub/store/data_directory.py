@@ -2,7 +2,7 @@
 
 `identity` is an empty file whose inode number and change time no file-level copy can preserve. `marker` records both,
 and the database's commit count. It is rewritten after each commit, so a tool that restores only changed files restores
-it too, which leaves its modification time earlier than its change time.
+it too, which leaves its change time later than its modification time, or than the time that it records.
 """
 
 import contextlib
@@ -11,16 +11,18 @@ import io
 import os
 import shutil
 import struct
+import time
 from pathlib import Path
 
 from replayhub.errors import ConfigurationError
 from replayhub.store.disk import sync_path
 
 MARKER_VERSION = 1
+MAX_MARKER_WRITE_SECONDS = 1.0
 RESERVE_FILE_BYTES = 24 * 1024 * 1024
 
 _WATCHED_NAMES = ("catalog.db", "catalog.db-wal", "segments/tmp", "cache/tmp")
-_MARKER = struct.Struct("<QQQQ")  # Version, inode number, change time in nanoseconds, commit count.
+_MARKER = struct.Struct("<QQQQd")  # Version, inode number, change time in nanoseconds, commit count, write time.
 
 
 def initialize_data_directory(path: Path, *, needs_recovery: bool = False) -> None:
@@ -81,12 +83,16 @@ class DataDirectory:
         status = os.fstat(self._marker.fileno())
         if len(content) != _MARKER.size or status.st_mtime_ns != status.st_ctime_ns:
             return True
-        *fingerprint, recorded_count = _MARKER.unpack(content)
-        return tuple(fingerprint) != self._fingerprint or recorded_count > commit_count
+        *fingerprint, recorded_count, write_time = _MARKER.unpack(content)
+        # A power loss can keep a write's change time without its content, so only a change since the boot counts.
+        boot_time = time.clock_gettime(time.CLOCK_REALTIME) - time.clock_gettime(time.CLOCK_BOOTTIME)
+        is_rewritten = status.st_ctime > max(boot_time, write_time + MAX_MARKER_WRITE_SECONDS)
+        return is_rewritten or tuple(fingerprint) != self._fingerprint or recorded_count > commit_count
 
     def record_commit(self, commit_count: int) -> None:
         """Declare the directory current. A stale node's first commit states that it is recovering, so that survives."""
-        os.pwrite(self._marker.fileno(), _MARKER.pack(*self._fingerprint, commit_count), 0)
+        content = _MARKER.pack(*self._fingerprint, commit_count, time.clock_gettime(time.CLOCK_REALTIME))
+        os.pwrite(self._marker.fileno(), content, 0)
         if not self._is_marker_synced:  # Later counts need no sync: a count that is too low raises no false alarm.
             os.fsync(self._marker.fileno())
             sync_path(self.path)
