@@ -152,7 +152,7 @@ class Sessions:
         """R15: what this session was handed, except what the process did not receive or has not yielded."""
         cursor, session = self.get_session(request)
         unreceived_ids = list(session.batch) if session.batch_number == request.batch_number else []
-        unlearned = self._find_positions(request.unyielded_ids + unreceived_ids)
+        unlearned = self._find_positions(request.unyielded_ids + unreceived_ids, must_exist=True)
         return cursor.committed | cursor.delivered.without_positions(unlearned)
 
     async def handle_reject(self, _principal: Principal, request: RejectSegment) -> Empty:
@@ -169,8 +169,14 @@ class Sessions:
             await self._cursors.save([replace(cursor, rejections=rejections)])
             return Empty()
 
-    def _find_positions(self, segment_ids: list[str]) -> BitMap64:
-        return BitMap64([position for adds in self._catalog.look_up(segment_ids).adds.values() for position in adds])
+    def _find_positions(self, segment_ids: list[str], *, must_exist: bool = False) -> BitMap64:
+        lookup = self._catalog.look_up(segment_ids)
+        if must_exist and (unknown_ids := set(segment_ids).difference(lookup.adds, lookup.prunes)):
+            raise UnavailableError(
+                f"Segment {min(unknown_ids)} is not in the catalog index of {self._node.name}. "
+                "Finish the pull and retry, or restart the site, which repairs the index."
+            )
+        return BitMap64([position for adds in lookup.adds.values() for position in adds])
 
     def _export_checkpoint(self, agent_name: str, dot_set: DotSet) -> Checkpoint:
         cursor = base64.b64encode(export_dot_set(self._catalog, dot_set)).decode()
