@@ -73,6 +73,7 @@ def create_history(**changes):
         ({"extra": replace(DELIVERY, agent="writer")}, ["P3"]),
         ({"extra": Listing(10, "reader", set(), {"live"})}, ["P3"]),
         ({"prune": Prune(6, "pruned")}, ["P3"]),
+        ({"prune": Prune(6, "pruned"), "cap_prune": Prune(4, "pruned"), "repeat": Prune(7, "pruned")}, []),
         ({"second_hub_listing": None}, ["P4"]),
         ({"first_hub_listing": Listing(66, "hub-1", {"live"}, set())}, []),
         ({"first_hub_listing": Listing(67, "hub-1", {"live"}, set())}, ["P4"]),

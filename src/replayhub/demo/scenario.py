@@ -85,6 +85,7 @@ class _Scenario:
         self._network = network
         self._proxy = proxy
         self._victim_names = itertools.cycle(KILLED_HUBS)
+        self._prune_position: str | None = None
         self._workers = workers
         self._history = history
         self._display = display
@@ -173,13 +174,14 @@ class _Scenario:
         self._record_fault("partition" if is_partitioned else "partition ended", ends_outage=not is_partitioned)
 
     def _record_cap_prunes(self) -> None:
-        recorded_ids = {prune.segment_id for prune in self._history.get_records(Prune)}
+        """Record every prune in the catalog. A cap may have pruned the operator's segment before the operator did."""
         start_wall_time = time.time() - self._get_time()
-        channel, page = self._network.nodes["site-1"].create_channel(), None
-        while page is None or not page.is_complete:
-            page = channel.call(ListPruned(page.position if page else None))
+        channel, is_complete = self._network.nodes["site-1"].create_channel(), False
+        while not is_complete:
+            page = channel.call(ListPruned(self._prune_position))
+            self._prune_position, is_complete = page.position, page.is_complete
             for prune in page.prunes:
-                for segment_id in set(prune.ids) - recorded_ids:
+                for segment_id in prune.ids:
                     self._history.append(Prune(prune.time - start_wall_time, segment_id))
 
     def _is_outcome_final(self) -> bool:
