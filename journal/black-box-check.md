@@ -43,6 +43,17 @@ is statistical: at least 70% of the documented share remains.
 After a site lost its disk, a superseded agent process reopened its session and fenced its successor (R17). Fixed in
 b688f59.
 
+## Mutants
+
+| Mutant | Failed check | Runs |
+|---|---|---|
+| R2 | `isolated_hubs` | 3 of 3 |
+| R8 | `pruned` | 3 of 3 |
+| R14 | `unseen_once` | 3 of 3 |
+
+The other mutants have a scenario but no result yet. The runs of R16 stopped at the fencing bug, so they do not count.
+With `--control`, 17 of 18 runs passed, and the other found that bug.
+
 ## Separate machines
 
 At 86c1b3e: four hubs, two sites and one client machine with four agents; 40 MB segments; 205 faults in 12.5 minutes.
