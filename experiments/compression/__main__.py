@@ -16,7 +16,7 @@ from blake3 import blake3
 
 from benchmarks.peers.http_client import CHUNK_BYTES, HttpClient
 from benchmarks.peers.hubs import Hubs
-from benchmarks.peers.store import Store, run_store
+from benchmarks.peers.store import run_store
 from benchmarks.scale.network import require
 from benchmarks.transfers.load import create_object
 from benchmarks.transfers.table import Figures, compare_alternately, runs_option
@@ -65,17 +65,15 @@ async def transfer_object(channel: HttpsChannel, segment_id: str, data: bytes) -
     return {"upload ms": 1000 * (saved_time - start_time), "download ms": 1000 * (time.monotonic() - saved_time)}
 
 
-def measure_transfers(
-    store: Store, client: HttpClient, create_data: Callable[[], tuple[str, bytes]], threshold: float
-) -> Figures:
+def measure_transfers(client: HttpClient, create_data: Callable[[], tuple[str, bytes]], threshold: float) -> Figures:
     async def measure_after_warmup() -> Figures:
         url = client.base_url.removesuffix(SEGMENTS_PATH)
         channel = HttpsChannel(create_client(client.ca_certificate), url, lambda: client.tokens[0])
         await transfer_object(channel, *create_object(compression.MIN_MEASURED_BYTES))  # Measures the link.
         segment = create_data()
-        start_cpu_seconds = store.get_cpu_seconds() + time.process_time()
+        start_cpu_seconds = time.process_time()
         figures = await transfer_object(channel, *segment)
-        return figures | {"CPU ms": 1000 * (store.get_cpu_seconds() + time.process_time() - start_cpu_seconds)}
+        return figures | {"client CPU ms": 1000 * (time.process_time() - start_cpu_seconds)}
 
     compression.SLOW_LINK_BYTES_PER_SECOND = threshold
     return uvloop.run(measure_after_warmup())
@@ -92,7 +90,7 @@ def main(megabits: int, size: int, run_count: int) -> None:
     with run_store(Hubs) as (store, client):
         limit_port_rate(store.base_port, megabits)
         measurements = {
-            f"{data_name}, {mode}": partial(measure_transfers, store, client, partial(create_data, size), threshold)
+            f"{data_name}, {mode}": partial(measure_transfers, client, partial(create_data, size), threshold)
             for data_name, create_data in (("learner", create_learner_object), ("random", create_object))
             for mode, threshold in SLOW_LINK_THRESHOLDS.items()
             if mode != "forced" or megabits * 1e6 / 8 > SLOW_LINK_THRESHOLDS["shipped"]
