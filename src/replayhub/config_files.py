@@ -63,6 +63,9 @@ def load_toml(path: Path, config_type: type[S]) -> S:
             similar = difflib.get_close_matches(key, known_keys, n=1)
             remedy = f"Did you mean {similar[0]!r}?" if similar else f"Valid keys: {', '.join(known_keys)}."
             raise ConfigurationError(f"{path} has the unknown key {key!r}. {remedy}")
+    for field in msgspec.structs.fields(config_type):
+        if field.required and field.name not in table:
+            raise ConfigurationError(f"{path} lacks the required key {field.name!r}.")
     try:
         return msgspec.convert(table, config_type, dec_hook=_decode_quantity)
     except msgspec.ValidationError as error:

@@ -7,7 +7,7 @@ import click
 import msgspec
 
 from replayhub.cli import options
-from replayhub.cli.output import Progress, print_result, require_confirmation
+from replayhub.cli.output import Progress, format_problems, print_result, require_confirmation
 from replayhub.cli.serve import create_serve_command
 from replayhub.config_files import Size
 from replayhub.deployment.inventory import Address, HubEntry
@@ -119,6 +119,46 @@ def remove_hub(
     membership.update_admin_kit(client, kit_path)
     advice = "'replayhub verify' shows when two copies are restored." if is_dead else "Its process can be stopped."
     print_result({"name": name, "state": "removed"}, f"{name} is removed. {advice}", as_json=as_json)
+
+
+@command.command("refresh")
+@click.argument("directory", type=options.DIRECTORY)
+@options.kit_option
+@options.json_option
+def refresh_directory(directory: Path, kit_path: Path, as_json: bool) -> None:
+    """Prepare an old copy of a stopped hub's directory.
+
+    Writes the present members into DIRECTORY, creates its data directory if that is missing, and makes the hub recover
+    at its next start. Deletes no segment.
+    """
+    from replayhub.client.network import NetworkClient
+    from replayhub.deployment import membership
+    from replayhub.deployment.config import NodeDirectory
+
+    client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
+    name = membership.refresh_hub_directory(client, NodeDirectory(directory))
+    text = f"{directory} lists the present members. Start {name} from it, at {client.urls[name]}."
+    print_result({"name": name, "url": client.urls[name]}, text, as_json=as_json)
+
+
+@command.command("wait")
+@options.kit_option
+@options.create_timeout_option("10min", "the hubs")
+@options.json_option
+def wait_for_hubs(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
+    """Wait until all hubs are ready and fully replicated.
+
+    Exits with 1 at the timeout. Unlike 'status --check', ignores the problems of sites.
+    """
+    from replayhub.client import health
+    from replayhub.client.network import load_admin_kit
+
+    with Progress() as progress:
+        problems = health.wait_for_hubs(load_admin_kit(kit_path), timeout_seconds, progress.show_message)
+    text = format_problems(problems) if problems else "Every hub is ready, and no replica lacks a second copy."
+    print_result({"problems": problems}, text, as_json=as_json)
+    if problems:
+        raise SystemExit(1)
 
 
 @command.command("check-stop")

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from replayhub.cli import options
+from replayhub.cli.hub import ADDRESS
 from replayhub.cli.output import print_result, require_confirmation
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError
@@ -18,11 +19,14 @@ def command() -> None:
 
 @command.command("reissue")
 @options.kit_option
+@click.option("--address", type=ADDRESS, help="With a site's kit, also change where its agents connect.")
 @options.reason_option
 @options.yes_option
 @options.create_timeout_option("30s", "a hub")
 @options.json_option
-def reissue_kit(kit_path: Path, reason: str, is_confirmed: bool, timeout_seconds: float, as_json: bool) -> None:
+def reissue_kit(
+    *, kit_path: Path, address: str | None, reason: str, is_confirmed: bool, timeout_seconds: float, as_json: bool
+) -> None:
     """Replace the token in a kit, and invalidate its copies.
 
     The kit is admin.toml, or the agent.toml in a site's directory. Safe to run again after an interruption.
@@ -32,11 +36,15 @@ def reissue_kit(kit_path: Path, reason: str, is_confirmed: bool, timeout_seconds
     role, directory = load_kit(kit_path).role, NodeDirectory(kit_path.parent)
     if role == "agent" and not (kit_path == directory.agent_kit_path and directory.agent_token_hash_path.exists()):
         raise ConfigurationError(f"{kit_path} is a copy. Pass the agent.toml that is beside the site's site.toml.")
+    if address and role != "agent":
+        raise click.UsageError("--address needs a site's agent.toml. A hub's address cannot change.")
     if not is_confirmed:
         require_confirmation(f"Replace the token in {kit_path}? Every copy of this kit stops working.")
     if role == "agent":
-        reissue.reissue_agent_kit(directory)
+        reissue.reissue_agent_kit(directory, address)
     else:
         reissue.reissue_operator_kit(kit_path, reason, timeout_seconds)
     text = f"{kit_path} has a new token. Replace its copies and backups."
+    if address:
+        text += f"\nIf 'listen' in site.toml does not cover {address}, change it and restart the site."
     print_result({"kit": str(kit_path), "role": role}, text, as_json=as_json)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from replayhub.cli.options import create_timeout_option, hub_option, json_option, kit_option, tasks_option
+from replayhub.cli.options import create_timeout_option, hub_option, json_option, kit_option, sites_option, tasks_option
 from replayhub.cli.output import format_json
 from replayhub.client.listing import iterate_segments
 from replayhub.client.network import NetworkClient
@@ -19,17 +19,26 @@ from replayhub.units import format_size
 @kit_option
 @hub_option
 @tasks_option
+@sites_option
 @create_timeout_option("30s", "each page")
 @json_option
 def command(
-    kit_path: Path, hub_name: str | None, tasks: tuple[str, ...], timeout_seconds: float, as_json: bool
+    *,
+    kit_path: Path,
+    hub_name: str | None,
+    tasks: tuple[str, ...],
+    sites: tuple[str, ...],
+    timeout_seconds: float,
+    as_json: bool,
 ) -> None:
     """Stream one hub's live catalog.
 
     Each line has a segment's ID, time, size, task and SITE/AGENT. Fails if the hub is not ready.
     """
-    hub = NetworkClient(load_kit(kit_path), timeout_seconds).select_ready_hub(hub_name)
-    entries = iterate_segments(hub.call, ListSegments(SegmentFilter(tasks=list(tasks) or None)))
+    client = NetworkClient(load_kit(kit_path), timeout_seconds)
+    client.check_site_names(sites)
+    hub = client.select_ready_hub(hub_name)
+    entries = iterate_segments(hub.call, ListSegments(SegmentFilter(list(tasks) or None, list(sites) or None)))
     sys.stdout.writelines(f"{format_json(entry) if as_json else _format_entry(entry)}\n" for entry in entries)
     sys.stdout.flush()
 

@@ -69,6 +69,9 @@ hub_option = click.option(
 tasks_option = click.option(
     "--task", "tasks", type=create_name_type("task"), multiple=True, help="Select only this task. Repeatable."
 )
+sites_option = click.option(
+    "--site", "sites", type=create_name_type("site"), multiple=True, help="Select only this site. Repeatable."
+)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, one object per line.")
 reason_option = click.option("--reason", type=REASON, default="not given", help="Recorded with the change.")
 yes_option = click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")

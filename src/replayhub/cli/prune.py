@@ -32,7 +32,7 @@ def parse_timestamp(text: str) -> float:
 
 _TIME = options.ParsedType("time", parse_timestamp)
 _AGE = options.ParsedType("age", lambda text: time.time() - parse_duration(text))
-_SITE, _AGENT = map(options.create_name_type, ("site", "agent"))
+_AGENT = options.create_name_type("agent")
 
 
 @click.command("prune")
@@ -41,12 +41,12 @@ _SITE, _AGENT = map(options.create_name_type, ("site", "agent"))
 @options.hub_option
 @click.option("--ids-file", type=click.File(encoding="utf-8-sig", errors="replace"), help="More IDs, one per line.")
 @options.tasks_option
-@click.option("--site", "sites", type=_SITE, multiple=True, help="Select only this site. Repeatable.")
+@options.sites_option
 @click.option("--agent", "agents", type=_AGENT, multiple=True, help="Select only this agent name. Repeatable.")
 @click.option("--since", type=_TIME, help="Select only segments saved at or after this ISO 8601 time (default UTC).")
 @click.option("--until", type=_TIME, help="Select only segments saved before this time.")
 @click.option("--older-than", "cutoff_time", type=_AGE, help="Select only segments older than this, as in 30d.")
-@click.option("--reason", type=options.REASON, required=True, help="Recorded permanently, and shown to agents.")
+@click.option("--reason", type=options.REASON, help="Recorded permanently, and shown to agents. Required to prune.")
 @click.option("--dry-run", is_flag=True, help="Show the preview and change nothing.")
 @click.option("--expect-count", type=click.IntRange(min=0), help="Do not ask, but fail unless this many are selected.")
 @options.yes_option
@@ -64,7 +64,7 @@ def command(
     since: float | None,
     until: float | None,
     cutoff_time: float | None,
-    reason: str,
+    reason: str | None,
     dry_run: bool,
     expect_count: int | None,
     is_confirmed: bool,
@@ -76,6 +76,8 @@ def command(
     Selects the segments that match every selector, shows a preview, and prunes exactly the previewed IDs. An ID that
     is given without other selectors need not be listed yet.
     """
+    if reason is None and not dry_run:
+        raise click.UsageError("Missing option '--reason'. Only --dry-run needs none.")
     end_time = min((bound for bound in (until, cutoff_time) if bound is not None), default=None)
     if since is not None and end_time is not None and since >= end_time:
         raise click.UsageError("--since must be earlier than --until and --older-than.")
@@ -85,6 +87,7 @@ def command(
         raise click.UsageError("Give a selector: IDs, --task, --site, --agent, --since, --until or --older-than.")
 
     client, progress = NetworkClient.from_admin_kit(kit_path, timeout_seconds), Progress()
+    client.check_site_names(sites)
     hub = client.select_ready_hub(hub_name)
     plan = PrunePlan(hub, progress.show_message)
     with progress:
@@ -98,7 +101,7 @@ def command(
         raise ConflictError(f"--expect-count is {expect_count}, but the count is {count}. Nothing was pruned.")
 
     propagation, summary = Propagation([], []), "Nothing was pruned."
-    if count and not dry_run:
+    if count and reason and not dry_run:
         if not is_confirmed and expect_count is None:
             question = f"Prune {format_count(count, 'segment')}? This cannot be undone."
             require_confirmation(question, f"--expect-count {count} or --yes")

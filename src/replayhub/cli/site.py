@@ -101,7 +101,7 @@ def command() -> None:
 @command.command("join")
 @click.argument("code_text", metavar="CODE")
 @click.option("--directory", type=options.DIRECTORY, help="The site's directory. The default is ./NAME.")
-@click.option("--address", type=ADDRESS, default=DEFAULT_SITE_ADDRESS, show_default=True, help="Where agents connect.")
+@click.option("--address", type=ADDRESS, help=f"Where agents connect. The default is {DEFAULT_SITE_ADDRESS}.")
 @click.option("--listen", type=ADDRESS, help="Where the site listens, if that differs from --address.")
 @click.option("--proxy-url", envvar="REPLAYHUB_PROXY_URL", show_envvar=True, help="The proxy for reaching hubs.")
 @click.option("--ca-bundle", type=options.FILE, help="The PEM certificates of a proxy that terminates TLS.")
@@ -111,7 +111,7 @@ def join_network(
     *,
     code_text: str,
     directory: Path | None,
-    address: str,
+    address: str | None,
     listen: str | None,
     proxy_url: str | None,
     ca_bundle: Path | None,
@@ -119,14 +119,18 @@ def join_network(
 ) -> None:
     """Build a site's directory from a join code.
 
-    With - as CODE, reads it from standard input. In the site's existing directory, replaces only the token.
+    With - as CODE, reads it from standard input. In the site's existing directory, replaces only the token and the
+    list of hubs.
     """
     from replayhub.deployment import joining
 
     code = joining.decode_join_code(sys.stdin.read(2 * joining.MAX_CODE_LENGTH) if code_text == "-" else code_text)
-    site, directory = SiteEntry(name=code.site_name, address=address, listen=listen), directory or Path(code.site_name)
+    site = SiteEntry(name=code.site_name, address=address or DEFAULT_SITE_ADDRESS, listen=listen)
+    directory = directory or Path(code.site_name)
     parse_address(site.get_listen_address())
     joining.join_network(code, directory, site, proxy_url, ca_bundle)
+    for warning in joining.list_unapplied_options(directory, address, listen, proxy_url, ca_bundle):
+        click.echo(f"Warning: {warning}", err=True)
     config_path, kit_path = str(directory / "site.toml"), str(directory / "agent.toml")
     print_result(
         {"name": site.name, "config": config_path, "kit": kit_path},

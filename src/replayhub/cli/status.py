@@ -100,7 +100,9 @@ def _generate_site_rows(status: NetworkStatus) -> Iterator[Row]:
             format_size(site.cache_bytes),
             format_size(site.free_bytes),
         )
-    yield from ((name, "unknown") for name, timestamp in status.site_report_times.items() if timestamp is None)
+    for name, timestamp in status.site_report_times.items():
+        if timestamp is None:
+            yield name, "suspended" if name in status.suspended_sites else "unknown"
 
 
 def generate_agent_rows(status: NetworkStatus) -> Iterator[Row]:

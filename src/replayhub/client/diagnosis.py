@@ -7,7 +7,7 @@ from typing import Literal
 import msgspec
 
 from replayhub.client.fan_out import run_for_each
-from replayhub.client.health import SLOW_LINK_REMEDY, collect_status, describe_link
+from replayhub.client.health import MIN_FREE_BYTES, SLOW_LINK_REMEDY, collect_status, describe_link
 from replayhub.client.network import NetworkClient, describe_state
 from replayhub.errors import ReplayHubError
 from replayhub.transport.blocking import BlockingChannel
@@ -19,7 +19,8 @@ from replayhub.units import format_age, format_count, format_duration, format_si
 DAY_SECONDS = 86_400
 EXPIRY_WARNING_SECONDS = 14 * DAY_SECONDS
 DISK_WARNING_SECONDS = 14 * DAY_SECONDS
-MIN_FREE_BYTES = 500 * 10**6
+RECOVERY_REMEDY = "Start the hubs that it waits for, or remove a lost one with 'replayhub hub remove --dead'."
+SUSPENSION_REMEDY = "The operator ends the suspension with 'replayhub site resume'."
 
 Level = Literal["ok", "warning", "error"]
 
@@ -35,7 +36,16 @@ _CAUSES = [
         "proxy",
         "Check the address and password in proxy_url or HTTPS_PROXY, and that the proxy allows CONNECT to this port.",
     ),
-    (("token", "suspended", "revoked", "expired"), "credential", "Ask the operator for valid credentials."),
+    (("is suspended",), "credential", SUSPENSION_REMEDY),
+    (("revoked",), "credential", "To rejoin, the site needs a new name from 'replayhub site add'."),
+    (("expired",), "credential", "Check the clocks. The operator can set accept_expired_tokens on the hubs."),
+    (
+        ("token",),
+        "credential",
+        "Use the newest kit. The operator runs 'replayhub site reissue' for a refused site, "
+        "and 'replayhub hub refresh' for a restored hub that refuses its peers.",
+    ),
+    (("is recovering", "is starting"), "state", RECOVERY_REMEDY),
     (("",), "reachability", "Check that the node runs, its name resolves, and any firewall or proxy allows its port."),
 ]
 
@@ -68,7 +78,9 @@ def diagnose_network(kit: Kit, timeout_seconds: float) -> Iterator[Finding]:
             yield from _check_node(hub)
     sites = {site.name: site for site in status.sites}
     for name, report_time in status.site_report_times.items():
-        if report_time is None or status.time - report_time > MAX_REPORT_AGE_SECONDS:
+        if name in status.suspended_sites:
+            yield Finding("warning", "credential", name, "It is suspended, and receives no prunes.", SUSPENSION_REMEDY)
+        elif report_time is None or status.time - report_time > MAX_REPORT_AGE_SECONDS:
             detail = f"Its last report: {format_age(report_time, status.time)}."
             yield Finding("warning", "reachability", name, detail, "Have the site run 'replayhub doctor'.")
         else:
@@ -83,8 +95,7 @@ def explain_failure(level: Level, subject: str, error: str) -> Finding:
 
 def _check_node(node: HubStatus | SiteStatus) -> Iterator[Finding]:
     level: Level = "warning" if node.state in {"starting", "recovering"} else "ok"
-    remedy = "Start the hubs that it waits for, or remove a lost one with 'replayhub hub remove --dead'."
-    yield Finding(level, "state", node.name, describe_state(node), remedy)
+    yield Finding(level, "state", node.name, describe_state(node), RECOVERY_REMEDY)
     if reached_names := [link.name for link in node.links if link.is_up]:
         yield Finding("ok", "reachability", node.name, f"It reaches and trusts {', '.join(reached_names)}.")
     for link in node.links:

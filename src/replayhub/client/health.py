@@ -1,15 +1,21 @@
 """Combines the statuses of all nodes into one report, and names what needs attention."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import msgspec
 
-from replayhub.client.network import NetworkClient, describe_state
+from replayhub.client.connection import Deadline
+from replayhub.client.fan_out import Outcomes
+from replayhub.client.network import PROBE_TIMEOUT_SECONDS, NetworkClient, describe_state
+from replayhub.errors import UnavailableError
+from replayhub.transport.kit import Kit
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, ReportedSite, SiteStatus
-from replayhub.units import format_duration, format_rate
+from replayhub.units import format_duration, format_rate, format_size
 
 MAX_QUEUED_SECONDS = 300.0
+MIN_FREE_BYTES = 500 * 10**6
+POLL_INTERVAL_SECONDS = 0.5
 SLOW_LINK_REMEDY = "Raise its bandwidth or download_rate_limit, or narrow prefetch_tasks in site.toml."
 
 
@@ -20,17 +26,19 @@ class NetworkStatus(msgspec.Struct):
     sites: list[SiteStatus]
     site_report_times: dict[str, float | None]  # None for a site of which no reachable hub has a report.
     problems: list[str]
+    suspended_sites: list[str] = []
 
 
 def collect_status(client: NetworkClient) -> NetworkStatus:
-    hubs, errors = client.fetch_statuses()
+    hubs, errors = outcomes = client.fetch_statuses()
     now = time.time()
     reports = [ReportedSite(client.site_status, now)] if client.site_status else []
     reports += sorted((report for hub in hubs.values() for report in hub.sites), key=lambda report: report.time)
-    latest = {report.status.name: report for report in reports}
+    get_state = client.settings.get_access_state
+    latest = {report.status.name: report for report in reports if get_state(report.status.name) == "active"}
     site_names = sorted({*client.list_site_names(), *latest})
-    problems = [f"{name} is unreachable. {error}" for name, error in errors.items()]
-    problems += [problem for hub in hubs.values() for problem in _find_hub_problems(hub, set(hubs))]
+    problems = _list_replication_problems(outcomes)
+    problems += [problem for hub in hubs.values() for problem in _find_disk_problems(hub)]
     problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]
     return NetworkStatus(
         time=now,
@@ -39,7 +47,28 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
         sites=[latest[name].status for name in sorted(latest)],
         site_report_times={name: latest[name].time if name in latest else None for name in site_names},
         problems=problems,
+        suspended_sites=[name for name in site_names if get_state(name) == "suspended"],
     )
+
+
+def wait_for_hubs(kit: Kit, timeout_seconds: float, show_progress: Callable[[str], None]) -> list[str]:
+    """Wait until all hubs are ready, connected and fully replicated. Return the problems left at the timeout."""
+    deadline = Deadline(timeout_seconds)
+    while True:
+        try:
+            problems = _list_replication_problems(NetworkClient(kit, PROBE_TIMEOUT_SECONDS).fetch_statuses())
+        except UnavailableError as error:
+            problems = [str(error)]
+        if not problems or not deadline.remaining_seconds:
+            return problems
+        show_progress(f"Waiting: {problems[0]}")
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def _list_replication_problems(outcomes: Outcomes[HubStatus]) -> list[str]:
+    hubs, errors = outcomes
+    problems = [f"{name} is unreachable. {error}" for name, error in errors.items()]
+    return problems + [problem for hub in hubs.values() for problem in _find_hub_problems(hub, set(hubs))]
 
 
 def describe_link(site: SiteStatus) -> str:
@@ -53,6 +82,11 @@ def _find_node_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
         yield describe_state(node)
     if node.damaged_row_count:
         yield f"{node.name} has damaged catalog rows: {node.damaged_row_count:,}."
+
+
+def _find_disk_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
+    if node.free_bytes < MIN_FREE_BYTES:
+        yield f"{node.name} has only {format_size(node.free_bytes)} of free disk space."
 
 
 def _find_hub_problems(hub: HubStatus, running_names: set[str]) -> Iterator[str]:
@@ -69,6 +103,7 @@ def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
         yield f"{site.name} last reported {format_duration(now - report.time)} ago."
         return
     yield from _find_node_problems(site)
+    yield from _find_disk_problems(site)
     if site.held_count:
         yield f"{site.name} holds segments that match no schema: {site.held_count:,}. See 'replayhub outbox list'."
     if site.is_link_too_slow and site.prefetch_backlog_count:

@@ -1,11 +1,12 @@
 """Finds the member hubs and calls them: directly with an operator's kit, and through the site with an agent's."""
 
 import os
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 import msgspec
 
-from replayhub.catalog.settings import Settings
+from replayhub.catalog.settings import Credential, Settings
 from replayhub.client.connection import SiteConnection
 from replayhub.client.fan_out import Outcomes, run_for_each
 from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError, UnreachableError
@@ -16,6 +17,13 @@ from replayhub.transport.messages.base import R, Request
 from replayhub.transport.messages.status import GetStatus, HubStatus, SiteStatus
 
 PROBE_TIMEOUT_SECONDS = 5.0
+
+
+def load_admin_kit(kit_path: str | os.PathLike[str]) -> Kit:
+    kit = load_kit(kit_path)
+    if kit.role != "operator":
+        raise ConfigurationError(f"{kit_path} is an agent's kit. This command needs the operator's admin.toml.")
+    return kit
 
 
 def is_serving(status: HubStatus) -> bool:
@@ -60,10 +68,7 @@ class NetworkClient:
 
     @classmethod
     def from_admin_kit(cls, kit_path: str | os.PathLike[str], timeout_seconds: float) -> "NetworkClient":
-        kit = load_kit(kit_path)
-        if kit.role != "operator":
-            raise ConfigurationError(f"{kit_path} is an agent's kit. This command needs the operator's admin.toml.")
-        return cls(kit, timeout_seconds)
+        return cls(load_admin_kit(kit_path), timeout_seconds)
 
     def discover_members(self) -> None:
         if self.kit.role == "agent":
@@ -85,6 +90,12 @@ class NetworkClient:
 
     def list_site_names(self) -> list[str]:
         return self.settings.list_site_names()
+
+    def check_site_names(self, names: Iterable[str]) -> None:
+        """Refuse a misspelled site, which would silently select nothing. An agent's kit knows no other sites."""
+        known_names = {name for name, item in self.settings.get_all(Credential).items() if item.role == "site"}
+        if self.kit.role == "operator" and (unknown_names := set(names) - known_names):
+            raise NotFoundError(f"There is no site named {min(unknown_names)}. See 'replayhub site list'.")
 
     def check_member(self, name: str) -> None:
         if name not in self.urls:

@@ -55,12 +55,16 @@ def issue_server_certificate(issuer: KeyPair, name: str, hosts: list[str]) -> Se
     return ServerCredentials(certificate_pem + issuer.certificate_pem, _encode_key(key), issuer.key_pem)
 
 
-def renew_server_certificate(chain_pem: str, issuer_key_pem: str) -> str:
-    """Return a chain for the same key with a later expiry. The start is kept, in case this clock runs ahead."""
+def renew_server_certificate(chain_pem: str, issuer_key_pem: str, hosts: list[str] | None = None) -> str:
+    """Return a chain for the same key with a later expiry, and for `hosts` if given.
+
+    The start is kept, in case this clock runs ahead.
+    """
     old, issuer = x509.load_pem_x509_certificates(chain_pem.encode())
     public_key = cast("ec.EllipticCurvePublicKey", old.public_key())
     builder = _create_builder(old.subject, public_key, is_authority=False, start_time=old.not_valid_before_utc)
-    builder = _add_server_extensions(builder, old.extensions.get_extension_for_class(x509.SubjectAlternativeName).value)
+    old_names = old.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    builder = _add_server_extensions(builder, map(_create_host_name, dict.fromkeys(hosts)) if hosts else old_names)
     return _sign_certificate(builder, issuer.subject, issuer_key_pem) + issuer.public_bytes(_PEM).decode()
 
 

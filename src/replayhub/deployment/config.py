@@ -99,6 +99,13 @@ class NodeDirectory:
     def data_path(self) -> Path:
         return self.path / "data"
 
+    def check_files(self) -> None:
+        for path in (self.identity_path, self.token_path, self.ca_path, self.certificate_path, self.key_path):
+            if not path.exists():
+                raise ConfigurationError(
+                    f"{path} is missing. Copy the node's whole directory, or restore this file from a backup."
+                )
+
     def load_token(self) -> str:
         return read_text(self.token_path).strip()
 

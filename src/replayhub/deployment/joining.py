@@ -13,12 +13,14 @@ from replayhub.config_files import load_toml, read_text, write_private_file
 from replayhub.deployment.config import NodeDirectory, SiteConfig
 from replayhub.deployment.hub_client import create_hub_client
 from replayhub.deployment.inventory import SiteEntry
+from replayhub.deployment.known_hubs import merge_settings
 from replayhub.deployment.provision import Network, write_site_directory
 from replayhub.errors import ConfigurationError, InvalidRequestError
 from replayhub.names import Name
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.store.disk import sync_path
 from replayhub.transport.client import HttpsChannel
+from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.access import InviteSite, JoinSite
 from replayhub.transport.messages.base import NodeUrl
 from replayhub.transport.tokens import create_token, hash_token
@@ -66,7 +68,7 @@ def invite_site(client: NetworkClient, request: InviteSite, hub_name: str | None
 
 
 def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | None, ca_bundle: Path | None) -> None:
-    """Build a site's directory in `path`, or replace only its token if it exists. Resumes when it is repeated."""
+    """Build a site's directory in `path`, or replace its token and hubs if it exists. Resumes when repeated."""
     directory, config_path = NodeDirectory(path), path / "site.toml"
     if directory.identity_path.exists():
         identity = directory.load_identity()
@@ -85,7 +87,9 @@ def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | N
         sync_path(path)
     token = read_text(pending_path)
     members = asyncio.run(HttpsChannel(client, code.hub_url, lambda: code.token).call(JoinSite(hash_token(token))))
-    if not is_complete:
+    if is_complete:
+        merge_settings(directory, members)
+    else:
         if ca_bundle:
             write_private_file(path / CA_BUNDLE_NAME, read_text(ca_bundle))
         config_keys = {"proxy_url": proxy_url, "ca_bundle": CA_BUNDLE_NAME if ca_bundle else None}
@@ -93,6 +97,22 @@ def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | N
     directory.next_token_path.unlink(missing_ok=True)  # It may have leaked with the token that is being replaced.
     pending_path.replace(directory.token_path)
     sync_path(path)
+
+
+def list_unapplied_options(
+    path: Path, address: str | None, listen: str | None, proxy_url: str | None, ca_bundle: Path | None
+) -> list[str]:
+    """Return a warning for each option of `site join` that differs from the configuration in `path`."""
+    config, kit_path = load_toml(path / "site.toml", SiteConfig), NodeDirectory(path).agent_kit_path
+    is_applied = {
+        "listen": listen in {None, config.listen},
+        "proxy_url": proxy_url in {None, config.proxy_url},
+        "ca_bundle": not ca_bundle or (config.ca_bundle and read_text(ca_bundle) == read_text(path / config.ca_bundle)),
+    }
+    warnings = [f"{path / 'site.toml'} keeps its {key}. Edit it there." for key in is_applied if not is_applied[key]]
+    if address and f"https://{address}" not in load_kit(kit_path).urls.values():
+        warnings.append(f"{kit_path} keeps its address. Change it with 'replayhub kit reissue --address'.")
+    return warnings
 
 
 def _complete_directory(

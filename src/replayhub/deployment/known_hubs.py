@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+from collections.abc import Iterable
 
 import msgspec
 
+from replayhub.catalog.settings import AnySetting, Settings
 from replayhub.config_files import write_private_file
-from replayhub.deployment.config import NodeDirectory
+from replayhub.deployment.config import NodeDirectory, NodeIdentity
 from replayhub.node.base import Node
 
 logger = logging.getLogger(__name__)
@@ -17,9 +19,19 @@ async def record_next_change(node: Node, directory: NodeDirectory) -> None:
     change_count, identity = settings.change_count, directory.load_identity()
     if (current := node.list_bootstrap_settings()) != identity.settings:
         identity.settings = current
-        text = msgspec.json.format(msgspec.json.encode(identity).decode())
         try:
-            await asyncio.to_thread(write_private_file, directory.identity_path, text)
+            await asyncio.to_thread(_write_identity, directory, identity)
         except OSError as error:
             logger.warning("Cannot update %s: %s.", directory.identity_path, error.strerror)
     await node.catalog.changed.wait_until(lambda: settings.change_count != change_count)
+
+
+def merge_settings(directory: NodeDirectory, settings: Iterable[AnySetting]) -> None:
+    """Update a directory that missed changes of membership, such as a backup, with the network's `settings`."""
+    identity = directory.load_identity()
+    identity.settings = Settings([*identity.settings, *settings]).list_settings()
+    _write_identity(directory, identity)
+
+
+def _write_identity(directory: NodeDirectory, identity: NodeIdentity) -> None:
+    write_private_file(directory.identity_path, msgspec.json.format(msgspec.json.encode(identity).decode()))

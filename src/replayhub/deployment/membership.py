@@ -7,13 +7,14 @@ from pathlib import Path
 
 import msgspec
 
-from replayhub.catalog.settings import Credential, HubMember, Settings
+from replayhub.catalog.settings import HUB_BOOTSTRAP_TYPES, Credential, HubMember, Settings
 from replayhub.client.connection import Deadline
 from replayhub.client.network import NetworkClient
 from replayhub.config_files import read_text
 from replayhub.deployment.certificates import KeyPair
 from replayhub.deployment.config import NodeDirectory, parse_address
 from replayhub.deployment.inventory import HubEntry
+from replayhub.deployment.known_hubs import merge_settings
 from replayhub.deployment.provision import AUTHORITY_KEY_NAME, Network, write_hub_directory, write_kit
 from replayhub.errors import ConfigurationError, ConflictError, UnavailableError, WaitTimeoutError
 from replayhub.store.data_directory import initialize_data_directory
@@ -45,6 +46,11 @@ def add_hub(client: NetworkClient, kit_path: Path, hub: HubEntry, reason: str, *
     member = client.settings.get(HubMember, hub.name)
     is_new = not (member and member.state == "active" and member.url == hub.url)
     if is_new:
+        if member and member.state == "active":
+            raise ConflictError(
+                f"The name {hub.name} is in use at {member.url}, and a hub's address cannot change. "
+                f"Add a hub with another name, and run 'replayhub hub remove {hub.name}'."
+            )
         if client.settings.get(Credential, hub.name):
             raise ConflictError(f"The name {hub.name} is or was in use. Choose another one.")
         if hub.url in client.urls.values():
@@ -86,6 +92,24 @@ def _load_token(client: NetworkClient, directory: NodeDirectory, hub: HubEntry) 
             "are never overwritten. Move it elsewhere."
         )
     return read_text(directory.token_path).strip()
+
+
+def refresh_hub_directory(client: NetworkClient, directory: NodeDirectory) -> str:
+    """Prepare an old copy of a member's directory for its start, and return the member's name.
+
+    Without this, a copy that lists none of the present members neither finds them nor accepts their tokens.
+    """
+    identity = directory.load_identity()
+    if identity.network_id != client.kit.network_id:
+        raise ConfigurationError(f"{directory.path} belongs to another network than the kit.")
+    if is_removed(client, identity.name):
+        raise ConflictError(f"{identity.name} was removed, and cannot rejoin. Run 'replayhub hub add' with a new name.")
+    if _find_status(client, identity.name):
+        raise ConflictError(f"{identity.name} still answers. Stop it first: two processes must not share its name.")
+    initialize_data_directory(directory.data_path, needs_recovery=True)  # R12: it catches up before it answers.
+    settings = client.settings.list_settings()
+    merge_settings(directory, (setting for setting in settings if isinstance(setting, HUB_BOOTSTRAP_TYPES)))
+    return identity.name
 
 
 def is_removed(client: NetworkClient, name: str) -> bool:
@@ -133,7 +157,13 @@ def update_admin_kit(client: NetworkClient, kit_path: Path) -> None:
 
 def _send_change(client: NetworkClient, request: AddHub | RemoveHub) -> None:
     """R12: the hub need not be ready, because a recovering hub may be waiting for this very change."""
-    client.connect_to_hub(client.rank_hubs(excluded_name=request.name)[0].name).send_change(request)
+    hub = client.rank_hubs(excluded_name=request.name)[0]
+    if not any(link.is_up for link in hub.links) and len(client.fetch_statuses().results) == 1:
+        raise UnavailableError(
+            f"Only {hub.name} answers, and a change needs two hubs. Nothing was changed. Start another member. "
+            "If its host is lost, prepare a copy of its directory with 'replayhub hub refresh'."
+        )
+    client.connect_to_hub(hub.name).send_change(request)
 
 
 def _find_status(client: NetworkClient, name: str) -> HubStatus | None:

@@ -19,7 +19,7 @@ from replayhub.deployment.certificates import (
     issue_server_certificate,
 )
 from replayhub.deployment.config import NodeDirectory, NodeIdentity, parse_address
-from replayhub.deployment.inventory import HubEntry, Inventory, NodeEntry, SiteEntry
+from replayhub.deployment.inventory import HubEntry, Inventory, SiteEntry
 from replayhub.errors import ConfigurationError
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.transport.kit import Kit
@@ -99,9 +99,8 @@ def write_kit(path: Path, kit: Kit) -> None:
 
 def write_hub_directory(path: Path, network: Network, hub: HubEntry, token: str, authority: KeyPair) -> None:
     identity = _create_identity(network.id, hub.name, network.settings)
-    server = issue_server_certificate(
-        create_constrained_issuer(authority, _list_hosts(hub)), hub.name, _list_hosts(hub)
-    )
+    hosts = list_certificate_hosts(hub.address)
+    server = issue_server_certificate(create_constrained_issuer(authority, hosts), hub.name, hosts)
     _write_credentials(path, identity, token, network.ca_certificate, server)
     write_private_file(path / "hub.toml", tomli_w.dumps({"listen": hub.get_listen_address()}))
 
@@ -121,7 +120,7 @@ def write_site_directory(
     )
     members = [setting for setting in network.settings if isinstance(setting, HubMember)]
     identity = _create_identity(network.id, site.name, members)
-    server = issue_server_certificate(authority, site.name, _list_hosts(site))
+    server = issue_server_certificate(authority, site.name, list_certificate_hosts(site.address))
     _write_credentials(path, identity, token, network.ca_certificate, server)
     write_private_file(NodeDirectory(path).agent_token_hash_path, hash_token(kit.token))
     write_kit(NodeDirectory(path).agent_kit_path, kit)
@@ -134,8 +133,8 @@ def _create_identity(network_id: str, name: str, settings: Sequence[AnySetting])
     return NodeIdentity(network_id=network_id, name=name, settings=list(settings), first_token_expiry_time=expiry_time)
 
 
-def _list_hosts(node: NodeEntry) -> list[str]:
-    return [parse_address(node.address)[0], "localhost", "127.0.0.1"]
+def list_certificate_hosts(address: str) -> list[str]:
+    return [parse_address(address)[0], "localhost", "127.0.0.1"]
 
 
 def _write_credentials(

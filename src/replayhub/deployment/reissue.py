@@ -6,9 +6,10 @@ from pathlib import Path
 import msgspec
 
 from replayhub.client.network import NetworkClient
-from replayhub.config_files import write_private_file
+from replayhub.config_files import read_text, write_private_file
+from replayhub.deployment.certificates import renew_server_certificate
 from replayhub.deployment.config import NodeDirectory
-from replayhub.deployment.provision import write_kit
+from replayhub.deployment.provision import list_certificate_hosts, write_kit
 from replayhub.errors import AuthenticationError
 from replayhub.store.disk import sync_path
 from replayhub.transport.kit import load_kit
@@ -36,9 +37,14 @@ def _is_accepted(kit_path: Path, timeout_seconds: float) -> bool:
     return False
 
 
-def reissue_agent_kit(directory: NodeDirectory) -> None:
-    """A running site loads the new hash by itself. After an interruption, repeat the call."""
+def reissue_agent_kit(directory: NodeDirectory, address: str | None = None) -> None:
+    """A running site loads the new hash and certificate by itself. After an interruption, repeat the call."""
     kit = msgspec.structs.replace(load_kit(directory.agent_kit_path), token=create_token())
+    if address:
+        chain_pem, issuer_key_pem = read_text(directory.certificate_path), read_text(directory.issuer_key_path)
+        chain_pem = renew_server_certificate(chain_pem, issuer_key_pem, list_certificate_hosts(address))
+        write_private_file(directory.certificate_path, chain_pem)
+        kit = msgspec.structs.replace(kit, urls=dict.fromkeys(kit.urls, f"https://{address}"))
     write_private_file(directory.agent_token_hash_path, hash_token(kit.token))
     write_kit(directory.agent_kit_path, kit)
     sync_path(directory.path)

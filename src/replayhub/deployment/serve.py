@@ -15,17 +15,24 @@ import time
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import uvloop
 from pyreqwest.client import Client
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
-from replayhub.catalog.settings import HubMember
+from replayhub.catalog.settings import HubMember, Settings
 from replayhub.concurrency import repeat_forever, run_in_thread
 from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
 from replayhub.deployment import renewal
-from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, SiteConfig, parse_address
+from replayhub.deployment.config import (
+    PARENT_PIPE_VARIABLE,
+    HubConfig,
+    NodeDirectory,
+    NodeIdentity,
+    SiteConfig,
+    parse_address,
+)
 from replayhub.deployment.hub_client import HubDialer, create_hub_client
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.errors import ConfigurationError
@@ -46,6 +53,7 @@ MAX_HUB_TLS_THREAD_COUNT = 8
 EXIT_TIMEOUT_SECONDS = 30.0
 SITE_TLS_THREAD_COUNT = 2
 
+C = TypeVar("C", HubConfig, SiteConfig)
 NodeFactory = Callable[[Environment], Awaitable[Hub | Site]]
 
 
@@ -53,8 +61,7 @@ def serve_hub(
     config_path: Path, *, listen: str | None = None, rebuild: bool = False, allow_shrink: bool = False
 ) -> None:
     """Run a hub until SIGINT or SIGTERM."""
-    config, directory = load_toml(config_path, HubConfig), NodeDirectory(config_path.parent)
-    identity = directory.load_identity()
+    config, directory, identity = _load_node(config_path, HubConfig)
     overrides = _drop_unset(
         storage_cap=config.storage_cap and int(config.storage_cap),
         repair_delay_seconds=config.repair_delay,
@@ -75,8 +82,7 @@ def serve_hub(
 
 def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = False) -> None:
     """Run a site node until SIGINT or SIGTERM."""
-    config, directory = load_toml(config_path, SiteConfig), NodeDirectory(config_path.parent)
-    identity = directory.load_identity()
+    config, directory, identity = _load_node(config_path, SiteConfig)
     hubs = [setting for setting in identity.settings if isinstance(setting, HubMember)]
     overrides = _drop_unset(
         preferred_hub=config.preferred_hub,
@@ -96,6 +102,22 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
     except ConfigurationError as error:
         raise ConfigurationError(f"{config_path}: {error}") from error
     _NodeProcess(directory, client, rebuild=rebuild).run(create_site, listen or config.listen, SITE_TLS_THREAD_COUNT)
+
+
+def _load_node(config_path: Path, config_type: type[C]) -> tuple[C, NodeDirectory, NodeIdentity]:
+    read_text(config_path)  # A wrong path is reported before the files beside it.
+    directory = NodeDirectory(config_path.parent)
+    directory.check_files()
+    identity = directory.load_identity()
+    role = "hub" if Settings(identity.settings).get(HubMember, identity.name) else "site"
+    if (role == "hub") != (config_type is HubConfig):
+        raise ConfigurationError(f"{identity.name} is a {role}. Run 'replayhub {role} serve' with its {role}.toml.")
+    config = load_toml(config_path, config_type)
+    try:
+        parse_address(config.listen)
+    except ConfigurationError as error:
+        raise ConfigurationError(f"{config_path}, key 'listen': {error}") from error
+    return config, directory, identity
 
 
 def _drop_unset(**options: object) -> dict[str, Any]:
