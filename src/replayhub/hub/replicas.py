@@ -162,7 +162,8 @@ class ReplicaStore:
                 return None
             header = await self._files.verify_file(segment_id)
             if header is None:
-                logger.error("The replica of %s is missing or damaged, and will be fetched again.", segment_id)
+                # A crash during an upload or an eviction also leaves a row without a file. Neither counted as a copy.
+                logger.warning("The replica of %s is missing or damaged, and will be fetched again.", segment_id)
                 await self._files.run_blocking(lambda: self._volume.quarantine_file(segment_id))
                 await self.index.set_state([segment_id], ReplicaState.MISSING)
             return header
