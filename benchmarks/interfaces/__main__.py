@@ -20,14 +20,18 @@ from replayhub.units import parse_size
 HUB_COUNT = 6
 
 
-def start_with_history(network: ScaleNetwork, segment_count: int) -> None:
-    """Give every segment of the history two files. The sites list the history, and prefetch only new segments."""
-    hubs, sites = network.list_nodes("hub"), network.list_nodes("site")
+def write_payloads(network: ScaleNetwork, segment_count: int) -> None:
+    hubs = network.list_nodes("hub")
     names = [hub.name for hub in hubs]
     with ProcessPoolExecutor(len(hubs)) as pool:
         write_replicas = functools.partial(write_home_replicas, segment_count, names)
         list(pool.map(write_replicas, names, [NodeDirectory(hub.directory).data_path for hub in hubs]))
     os.sync()
+
+
+def start_with_history(network: ScaleNetwork, segment_count: int) -> None:
+    """The sites list the history, and prefetch only new segments."""
+    hubs, sites = network.list_nodes("hub"), network.list_nodes("site")
     for site in sites:
         site.config_path.write_text(f'prefetch_tasks = ["{TASK}"]\n{site.config_path.read_text()}')
     network.start_nodes()
@@ -42,18 +46,21 @@ def start_with_history(network: ScaleNetwork, segment_count: int) -> None:
 @click.command()
 @click.option("--segments", "segment_count", type=click.IntRange(min=100), default=100, show_default=True)
 @click.option("--size", "sizes", multiple=True, default=["1kB", "40MB", "400MB"], show_default=True)
+@click.option("--payloads/--no-payloads", "has_payloads", default=True, help="Write the files that verify needs.")
 @runs_option
-def main(segment_count: int, sizes: tuple[str, ...], run_count: int) -> None:
+def main(segment_count: int, sizes: tuple[str, ...], has_payloads: bool, run_count: int) -> None:
     """Print the milliseconds that each public call and command takes in a network of 6 hubs and 2 sites."""
     rows: dict[str, list[Figures]] = defaultdict(list)
     with (
         tempfile.TemporaryDirectory() as cache_directory,
         create_network(Scale(HUB_COUNT, segment_count, HUB_COUNT, Path(cache_directory)), site_count=2) as network,
     ):
+        if has_payloads:
+            write_payloads(network, segment_count)
         start_with_history(network, segment_count)
         for _ in range(run_count):
             columns = {size: CallTimer(network).measure_segment_calls(parse_size(size)) for size in sizes}
-            columns["catalog"] = CallTimer(network).measure_catalog_calls(segment_count)
+            columns["catalog"] = CallTimer(network).measure_catalog_calls(segment_count, has_payloads)
             for column, milliseconds in columns.items():
                 for name, value in milliseconds.items():
                     rows[name].append({column: value})

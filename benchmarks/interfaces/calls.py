@@ -54,12 +54,11 @@ class CallTimer:
         self._time_command("prune", "--kit", self._admin_kit, "--yes", "--reason=benchmark", *segment_ids)
         return self.milliseconds
 
-    def measure_catalog_calls(self, segment_count: int) -> Figures:
+    def measure_catalog_calls(self, segment_count: int, has_payloads: bool) -> Figures:
         self._time_command("--version")
         self._time_command("--help")
         self._time_command("status", "--kit", self._admin_kit)
         lines = self._time_command("list", "--kit", self._admin_kit)
-        self._time_command("verify", "--kit", self._admin_kit)
         with self._open_agent(self._target / "agent.toml") as agent:
             listed_count = self._time_call("list_available", lambda: sum(1 for _ in agent.list_available()))
             require(listed_count == lines.count(b"\n") == segment_count, f"listings of {segment_count} segments")
@@ -67,7 +66,9 @@ class CallTimer:
             state = self._time_call("state_dict", agent.state_dict)
             self._time_call("load_state_dict", lambda: agent.load_state_dict(state))
             self._time_call("list_pruned", lambda: list(agent.list_pruned()))
-            self._time_call("sample_segments(8)", lambda: agent.create_reader().sample_segments(8))
+            if has_payloads:
+                self._time_command("verify", "--kit", self._admin_kit)
+                self._time_call("sample_segments(8)", lambda: agent.create_reader().sample_segments(8))
         return self.milliseconds
 
     def _measure_agent(self, prefix: str, kit_name: str, segment_id: str, data: bytes) -> str:
