@@ -1,11 +1,14 @@
 """Hubs stay within their caps by pruning fairly, and a fault makes them prune no more (R10)."""
 
+import asyncio
+
 import numpy as np
 import pytest
 
 from replayhub.errors import StorageFullError
 from tests.harness import create_arrays, create_segment, publish_saved, run_cli, upload_segment, wait_until
 from tests.harness.background import repeat_in_background
+from tests.harness.scripted_world import run_script
 
 CAP_BYTES = 1_000_000
 HUB_CONFIG = {"storage_cap": f"{CAP_BYTES} B", "repair_delay": "1s"}
@@ -64,6 +67,45 @@ def test_fault_prunes_nothing_that_a_healthy_network_keeps(start_network, fault)
     network.wait_until_settled(segment_ids)
     network.wait_until_listed(segment_ids)
     assert_within_caps(network)
+
+
+def count_simulated_prunes(seed, fault, hub_count, upload_count):
+    """Publish the same segments at two sites during `fault`, end it, and return how many the caps have pruned."""
+
+    async def run_scenario(world):
+        async def publish_segments(site, uploads):
+            for upload in uploads:
+                await world.publish_segment(upload, site)
+                await asyncio.sleep(0.1)
+
+        await asyncio.sleep(2)  # Every hub has published its cap.
+        for machine in world.machines.values():
+            machine.process.after_step = None  # The oracle still checks each prune and each deletion.
+        if fault == "partition":
+            world.partition_machines([*world.hubs[hub_count // 2 :], world.sites[1]])
+        elif fault == "dead_hub":
+            world.hubs[-1].crash()
+        uploads = [world.create_upload(seed * upload_count + index) for index in range(upload_count)]
+        publishing = asyncio.gather(*map(publish_segments, world.sites, [uploads[::2], uploads[1::2]]))
+        await asyncio.sleep(12)
+        world.network.dropped_pairs.clear()
+        world.hubs[-1].start()
+        await publishing
+        await world.wait_until_settled()
+        await asyncio.sleep(2)  # The last prunes take effect.
+        return len(world.oracle.pruned_ids)
+
+    return run_script(run_scenario, seed, hub_count=hub_count, storage_cap=25_000, repair_delay_seconds=1)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_fault_prunes_no_more_of_uploads_far_beyond_the_caps(seed):
+    """Hubs prune concurrently and in whole segments, so timing alone changes the count by about one for each hub."""
+    hub_count, upload_count = 4, 130
+    healthy_count = count_simulated_prunes(seed, None, hub_count, upload_count)
+    assert healthy_count > 0.7 * upload_count
+    for fault in "partition", "dead_hub":
+        assert count_simulated_prunes(seed, fault, hub_count, upload_count) <= healthy_count + hub_count
 
 
 def test_refusing_one_large_segment_does_not_stop_small_ones(start_network):
