@@ -75,6 +75,6 @@ def run_host(
         records.merge_from(send_probes(plan, host, clock))
         for pipe in pipes:
             records.merge_from(pipe.recv())
-        if has_hub and len(plan.hosts) > 1:  # Agents on other hosts may use this hub until their last timeout.
+        if len(plan.hosts) > 1:  # Other hosts use this hub, and a site without rounds still prefetches.
             clock.sleep_until(plan.workload.total_seconds)
     return RecordsFile(plan=plan, host=host, start_unix_time=clock.start_unix_time, records=records)
