@@ -6,6 +6,7 @@ import pytest
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.concurrency import run_in_thread
+from  import open_database
 from tests.catalog.helpers import run_async
 
 
