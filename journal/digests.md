@@ -13,6 +13,7 @@ million adds in 24 streams. Our three mechanisms run the production code; the ri
 - Times are process CPU time on a shared, busy AMD EPYC machine. Read them as ratios.
 - *Scan* builds a rival's digest from the rows of one node. *Exchange* is everything else, on both nodes together.
 - The tables show seed 0. Each listed digest found exactly the 3,000 expected positions; each unlisted one found none.
+- Seeds 1 and 2 agree: bytes differ by at most 12% for the IBLT and 2% for the others, and CPU times by up to half.
 
 ## A partition: 1,500 new adds on each side
 

@@ -1,7 +1,7 @@
 # What the tests on real processes found
 
 The simulator ([simulator-findings.md](simulator-findings.md)) has no page cache, quarantine directory, HTTP server or
-graceful shutdown. These faults were found while `tests/network` was written.
+graceful shutdown. These faults were fixed while `tests/network` was written; the table follows their commits.
 
 | Symptom | Cause | Fix |
 |---|---|---|
