@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import io
 import shutil
+import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -21,6 +22,7 @@ def main():
     parser.add_argument("--storage-cap", action="store_true", help="Storage caps prune, instead of the operator.")
     parser.add_argument("--output", type=Path, help="A new directory for the history, and the nodes' logs and data.")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stop the nodes too.
     directory = options.output or Path(tempfile.mkdtemp(prefix="replayhub-faults-"))
     directory.mkdir(parents=True, exist_ok=not options.output)
     with contextlib.redirect_stdout(io.StringIO()):  # The harness prints the nodes' logs, which stay in `directory`.
