@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 
+from benchmarks.scale.history import open_database
 from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.concurrency import run_in_thread
-from  import open_database
 from tests.catalog.helpers import run_async
 
 
