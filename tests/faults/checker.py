@@ -4,6 +4,7 @@ import math
 from collections import defaultdict
 
 from tests.faults.delivery_checks import check_exactly_once, check_fencing, check_unseen_once
+from tests.faults.history import CONVERGENCE_SECONDS
 
 MIN_CAP_UTILIZATION = 0.7  # Of the documented share. Hashing gives some hubs more than an equal part of the segments.
 
@@ -65,6 +66,15 @@ def check_convergence(history):
     for listing in listings:
         if wrong_ids := (expected_ids - listing.ids) | (listing.ids & history.get_first_times("pruned").keys()):
             yield f"The final listing of {listing.node} is wrong about {sorted(wrong_ids)[:5]}."
+
+
+def check_catch_up(history):
+    """P4, R1: 60 s after a fault has ended, a listing has every segment that was saved before."""
+    for period in history.select_events("connected"):
+        for listing in history.select_events("listing"):
+            is_due = period.start_time + CONVERGENCE_SECONDS < listing.start_time < period.end_time
+            if is_due and (missing_ids := period.ids - listing.ids - history.prunable_ids):
+                yield f"{listing.node} still did not list {sorted(missing_ids)[:5]} at {listing.end_time}."
 
 
 def check_integrity(history):
@@ -137,6 +147,7 @@ CHECKS = (
     check_exactly_once,
     check_fencing,
     check_convergence,
+    check_catch_up,
     check_integrity,
     check_pruned,
     check_prune_order,

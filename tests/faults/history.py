@@ -7,6 +7,7 @@ from typing import Literal
 
 import msgspec
 
+CONVERGENCE_SECONDS = 60  # P4.
 ID_PREFIX_LENGTH = 12
 OPERATOR_REASON = "fault test"
 
@@ -31,6 +32,7 @@ Kind = Literal[
     "data_loss",  # `node` lost state, including its replicas of `ids`.
     "verified",  # `replayhub verify` exited with 0.
     "isolation",  # `node` reached no other hub throughout.
+    "connected",  # No fault was in force throughout. `ids` were saved before.
     "prune_barrier",  # Throughout, every hub that could save had applied the prune of `ids`.
     "replica_scan",  # `ids` were saved before the scan, and had only `count` intact replica files.
     "storage_cap",  # Each of `count` hubs has a cap of `size` bytes.

@@ -36,7 +36,7 @@ class Injector:
     def _hold_fault(self):
         time.sleep(self.random.uniform(1, 3))
 
-    def _save_segments(self, count=4, excluded_site=None):
+    def save_segments(self, count=4, excluded_site=None):
         learner = self.learners[self.random.choice([s.name for s in self.network.sites if s is not excluded_site])]
         ids = []
         for _ in range(count):
@@ -48,7 +48,7 @@ class Injector:
         retry_call(lambda: set(ids) <= self.workload.list_segments(node.name) | self.workload.pruned_ids)
 
     def _deliver_without_commit(self, site):
-        self._wait_until_listed(site, self._save_segments(excluded_site=site))
+        self._wait_until_listed(site, self.save_segments(excluded_site=site))
         retry_call(self.learners[site.name].pull_segments)
 
     def _resume_learner(self, site):
@@ -64,8 +64,8 @@ class Injector:
         self.workload.wait_until_verified()
         stale_peer = self.random.choice([peer for peer in self.hubs if peer is not hub])
         self.network.partition_nodes([stale_peer])
-        retry_call(self.workload.prune_segments, hub.name, self.workload.list_live_ids()[:1] or self._save_segments(1))
-        self._wait_until_listed(hub, self._save_segments())
+        retry_call(self.workload.prune_segments, hub.name, self.workload.list_live_ids()[:1] or self.save_segments(1))
+        self._wait_until_listed(hub, self.save_segments())
         hub.kill()
         self._record_data_loss(hub, list_segment_files(hub) if loses_files else ())
         yield
@@ -83,7 +83,7 @@ class Injector:
 
     def inject_crash(self, _hub, _site):
         """SIGKILL just after "saved": one node, both holders, or every node."""
-        (segment_id,) = self._save_segments(1)
+        (segment_id,) = self.save_segments(1)
         nodes = [*self.hubs, *self.network.sites]
         targets = self.random.choice([[self.random.choice(nodes)], self.network.list_holders(segment_id), nodes])
         for node in targets:
@@ -110,6 +110,14 @@ class Injector:
         self.network.partition_nodes(side, one_way=self.random.random() < 0.3, silent=self.random.random() < 0.5)
         self._hold_fault()
 
+    def inject_concurrent_saves(self, _hub, site):
+        """Both sides of a partition save segments, so their hubs create records without knowledge of each other's."""
+        self.network.partition_nodes([site, *self.random.sample(self.hubs, 2)])
+        for excluded_site in self.network.sites:
+            self.save_segments(excluded_site=excluded_site)
+        self.network.heal_links()
+        self.workload.record_catch_up()
+
     def inject_hub_isolation(self, hub, site):
         """`site` reaches only `hub`, which first cannot dial its peers, and then has no connection to them."""
         peers, learner = [peer for peer in self.hubs if peer is not hub], self.learners[site.name]
@@ -126,7 +134,7 @@ class Injector:
 
     def inject_site_isolation(self, _hub, site):
         """Pull segments that the site lists and cannot download."""
-        self._wait_until_listed(site, self._save_segments(12, excluded_site=site))
+        self._wait_until_listed(site, self.save_segments(12, excluded_site=site))
         self.network.partition_nodes([site])
         attempt_call(self.learners[site.name].pull_segments, timeout_seconds=2)
         attempt_call(self.learners[site.name].commit_progress)
@@ -137,19 +145,19 @@ class Injector:
         """One side of a partition saves segments while the other prunes their IDs."""
         first, second, pruning_hub, *_ = self.random.sample(self.hubs, len(self.hubs))
         self.network.partition_nodes([first, second, *self.network.sites])
-        retry_call(self.workload.prune_segments, pruning_hub.name, self._save_segments(2, excluded_site=site))
+        retry_call(self.workload.prune_segments, pruning_hub.name, self.save_segments(2, excluded_site=site))
         self._hold_fault()
 
     def inject_prune_backlog(self, hub, site):
         """`site` misses many prunes and then some adds, and catches up over a slow link."""
-        self._wait_until_listed(site, ids := self._save_segments(2))
+        self._wait_until_listed(site, ids := self.save_segments(2))
         self.network.partition_nodes([site])
         for _ in range(PADDING_BATCH_COUNT):
             padding_ids = [self.random.randbytes(32).hex() for _ in range(MAX_BATCH_ID_COUNT)]
             retry_call(hub.channel.call, PruneSegments(padding_ids, PADDING_REASON))
         retry_call(self.workload.prune_segments, hub.name, ids)
         retry_call(lambda: all(self.workload.list_segments(peer.name).isdisjoint(ids) for peer in self.hubs))
-        start_time, later_ids = time.time(), self._save_segments(excluded_site=site)
+        start_time, later_ids = time.time(), self.save_segments(excluded_site=site)
         self.workload.record_event("prune_barrier", start_time, ids)
         self.network.throttle_links([site], self.hubs, SLOW_LINK_BYTES_PER_SECOND)
         self._wait_until_listed(site, later_ids)
@@ -184,7 +192,7 @@ class Injector:
         """Damage files of `hub`, which is then the only source of a site that lacks some of them."""
         self.workload.wait_until_verified()
         self.network.partition_nodes([site])
-        ids = {*self._save_segments(10, excluded_site=site), *self.workload.list_live_ids()[:10]}
+        ids = {*self.save_segments(10, excluded_site=site), *self.workload.list_live_ids()[:10]}
         self._damage_files(hub, ids)
         self.network.proxy.configure_link(site.name, hub.name)
         self._resume_learner(site)

@@ -14,6 +14,7 @@ SITE_COUNT = 2
 SEGMENT_BYTES = 10_000
 RETAINED_SEGMENT_COUNT = 100
 STORAGE_CAP_BYTES = 1_500_000
+CAP_FILL_SEGMENT_COUNT = 220  # The caps retain about 200, so they prune from the first fault on.
 
 
 def run_fault_test(directory, seed, duration_seconds, scenarios=SCENARIOS, use_storage_cap=False):
@@ -38,7 +39,9 @@ def run_fault_test(directory, seed, duration_seconds, scenarios=SCENARIOS, use_s
         injector = Injector(network, workload)
         workload.start_clients(round_seconds=0.4)
         workload.start_thread(0.2, injector.scanner.record_replica_counts)
-        if not use_storage_cap:
+        if use_storage_cap:
+            injector.save_segments(CAP_FILL_SEGMENT_COUNT)
+        else:
             workload.start_thread(0.5, workload.prune_oldest, workload.create_random("prune"), RETAINED_SEGMENT_COUNT)
         names = itertools.cycle(workload.create_random("order").sample(scenarios, len(scenarios)))
         end_time = time.monotonic() + duration_seconds

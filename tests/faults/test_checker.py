@@ -31,6 +31,8 @@ CASES = [
     ("check_convergence", ["final_listing a", "+final_listing ab other"]),
     ("check_convergence", ["-final_listing"]),
     ("check_integrity", ["publish a", "delivery a", ("+delivery a", {"is_valid": False})]),
+    ("check_catch_up", ["listing ab", "+listing a other", ("connected ab", {"start_time": -61})]),
+    ("check_catch_up", ["listing", ("-connected a", {"start_time": -59}), ("+connected a", {"start_time": -61})]),
     ("check_integrity", ["-publish a", "listing a"]),
     ("check_pruned", ["pruned a", "listing a other", "+listing a"]),
     ("check_pruned", ["listing a", "listing", "+delivery a"]),

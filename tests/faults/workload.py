@@ -15,11 +15,10 @@ from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.admin import PruneSegments
 from replayhub.transport.messages.status import ListSegments
-from tests.faults.history import OPERATOR_REASON
+from tests.faults.history import CONVERGENCE_SECONDS, OPERATOR_REASON
 from tests.faults.learner import CALL_TIMEOUT_SECONDS, Learner
 from tests.harness import run_cli, wait_until
 
-CONVERGENCE_SECONDS = 60  # P4.
 RECOVERY_TIMEOUT_SECONDS = 120
 PADDING_REASON = "padding"  # Of prunes of IDs that nobody publishes. They are left out of the history.
 
@@ -150,6 +149,18 @@ class Workload:
         while (result := run_cli("verify", "--kit", self._admin_kit_path, expected_exit_code=None)).returncode:
             assert time.time() < end_time, f"verify still fails:\n{result.stdout}{result.stderr}"
         self.record_event("verified")
+
+    def record_catch_up(self):
+        """Call when a fault has ended. Lists each hub until it has every saved segment, or the limit of P4 passes."""
+        start_time, expected_ids = time.time(), set(self.list_live_ids())
+
+        def is_finished():
+            is_overdue = time.time() > start_time + CONVERGENCE_SECONDS
+            listings = [self.list_segments(name) for name in self.list_hub_names()]
+            return is_overdue or all(expected_ids <= ids | self.pruned_ids for ids in listings)
+
+        retry_call(is_finished)
+        self.record_event("connected", start_time, expected_ids)
 
     def record_final_state(self):
         """Call once all faults have ended. Stops the load, and records what the network converges to."""
