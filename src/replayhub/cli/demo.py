@@ -25,13 +25,14 @@ round_interval_option = click.option(
 
 
 def prepare_run(output_directory: Path) -> Path:
-    """Make SIGTERM clean up as an interrupt does. Create and return the directory for the logs."""
+    """Make SIGINT and SIGTERM stop the run cleanly. Create and return the directory for the logs."""
     log_directory = output_directory / "logs"
     try:
         log_directory.mkdir(parents=True, exist_ok=True)
     except OSError as error:
         raise ConfigurationError(f"Cannot create {log_directory}: {error.strerror}. Change --output.") from error
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):  # A script's background job starts with SIGINT ignored.
+        signal.signal(signal_number, signal.default_int_handler)
     return log_directory
 
 
