@@ -14,6 +14,11 @@ SLOW_LINK_BYTES_PER_SECOND = 300_000
 PADDING_BATCH_COUNT = 6  # More IDs than one sync response holds.
 
 
+def delete_catalog(hub):
+    for path in hub.data_path.glob("catalog.db*"):
+        path.unlink()
+
+
 class Injector:
     def __init__(self, network, workload):
         self.network, self.workload = network, workload
@@ -97,6 +102,15 @@ class Injector:
         site.restart()
         self._resume_learner(site)
 
+    def inject_agent_crash(self, _hub, site):
+        """An agent commits after the first segment of a batch, and crashes."""
+        learner = self.learners[site.name]
+        self._deliver_without_commit(site)  # Fills the cache, so that the next batch has several segments.
+        retry_call(learner.restart_agent)
+        attempt_call(learner.pull_segments, abandon_after=1)
+        retry_call(learner.commit_progress)
+        self._resume_learner(site)
+
     def inject_pause(self, hub, site):
         targets = self.random.choice([[hub], [site], self.random.sample(self.hubs, 2)])
         for node in targets:
@@ -174,8 +188,20 @@ class Injector:
 
     def inject_catalog_loss(self, hub, _site):
         with self._lose_hub_state(hub, loses_files=False):
-            for path in hub.data_path.glob("catalog.db*"):
-                path.unlink()
+            delete_catalog(hub)
+
+    def inject_catalog_loss_without_repair(self, hub, _site):
+        """The peers of `hub` cannot reach each other, so its files remain the only second copies."""
+        self.workload.wait_until_verified()
+        peers = [peer for peer in self.hubs if peer is not hub]
+        self.network.partition_nodes(peers, peers)
+        hub.kill()
+        self._record_data_loss(hub)
+        delete_catalog(hub)
+        self.network.throttle_links([hub], peers, SLOW_LINK_BYTES_PER_SECOND)
+        hub.restart("--rebuild")
+        self._hold_fault()
+        self._heal_and_verify()
 
     def inject_site_data_loss(self, _hub, site):
         """Wipe or restore a site just after a hand-over."""

@@ -18,7 +18,7 @@ CASES_BY_RULE = {
     "R1": ("concurrent_saves", "check_catch_up"),
     "R2": ("hub_isolation", "check_isolated_hubs"),
     "R4": ("hub_isolation", "check_two_copies"),
-    "R5": ("catalog_loss", "check_two_copies"),
+    "R5": ("catalog_loss_without_repair", "check_two_copies"),
     "R6": ("offline_bit_rot", "check_two_copies"),
     "R7": ("bit_rot", "check_integrity"),
     "R8": ("concurrent_prune", "check_pruned"),
@@ -27,7 +27,7 @@ CASES_BY_RULE = {
     "R12": ("hub_restore", "check_listings_grow"),
     "R13": ("hub_replacement", "check_two_copies"),
     "R14": ("site_crash", "check_unseen_once"),
-    "R15": ("site_crash", "check_exactly_once"),
+    "R15": ("agent_crash", "check_exactly_once"),
     "R16": ("site_data_loss", "check_unseen_once"),
     "R17": ("site_isolation", "check_exactly_once"),
 }
