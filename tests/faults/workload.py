@@ -5,6 +5,7 @@ import random
 import threading
 import time
 import traceback
+from collections import defaultdict
 
 from blake3 import blake3
 
@@ -44,6 +45,7 @@ class Workload:
         self._seed, self._admin_kit_path = seed, directory / "admin.toml"
         self._kit_paths = {path.parent.name: path for path in sorted(directory.glob("*/agent.toml"))}
         self._observers, self._prune_positions = {}, {}
+        self._listed_ids_by_node = defaultdict(set)
         self._threads, self._stop_requested = [], threading.Event()
 
     def create_random(self, name):
@@ -95,6 +97,7 @@ class Workload:
         start_time = time.time()
         ids = [entry.id for entry in iterate_segments(self.channels[node_name].call, ListSegments())]
         self.record_event(kind, start_time, ids, node=node_name, is_valid=len(ids) == len(set(ids)))
+        self._listed_ids_by_node[node_name].update(ids)
         return frozenset(ids)
 
     def _observe_node(self, name):
@@ -122,9 +125,10 @@ class Workload:
         self.pruned_ids.update(ids)
 
     def prune_oldest(self, generator, retained_count):
-        """Prune only what can still be read, so that a prune never hides a loss."""
+        """Prune only what every hub has listed and can still be read, so that a prune never hides a loss."""
         hub_name = generator.choice(self.list_hub_names())
-        candidate_ids = self.list_live_ids()[:-retained_count][:4]
+        listed_ids = set.intersection(*(self._listed_ids_by_node[name] for name in self.list_hub_names()))
+        candidate_ids = [item for item in self.list_live_ids()[:-retained_count] if item in listed_ids][:4]
         if ids := [segment_id for segment_id in candidate_ids if attempt_call(self.read_segment, hub_name, segment_id)]:
             self.prune_segments(hub_name, ids)
 
