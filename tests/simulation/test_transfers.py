@@ -141,6 +141,15 @@ async def test_interrupted_download_resumes_at_its_offset(fault, megabits_per_se
 
 
 @run_simulated
+async def test_failed_sync_does_not_hedge_an_upload_that_progresses():
+    site = FakeSite(30)
+    await site.upload_segment()
+    site.hubs[0].is_up = False
+    await site.upload_segment()
+    assert site.get_transferred_bytes() == 2 * SIZE
+
+
+@run_simulated
 async def test_download_finishes_when_every_hub_is_slow():
     site = FakeSite(1000)
     await site.download_segment()

@@ -24,9 +24,13 @@ class ThroughputMonitor:
         self._prior = prior  # Supplies the samples until this monitor has its own.
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
 
+    def get_samples(self) -> deque[float]:
+        """Return the seconds per byte of the latest transfers."""
+        return self._prior.get_samples() if self._prior and not self._samples else self._samples
+
     def estimate_seconds(self, byte_count: int) -> float:
         """Return the usual duration of a transfer. It follows a slowdown at once, and a recovery gradually."""
-        samples = self._samples or (self._prior and self._prior._samples) or [1 / INITIAL_BYTES_PER_SECOND]
+        samples = self.get_samples() or [1 / INITIAL_BYTES_PER_SECOND]
         return byte_count * max(statistics.median(samples), samples[-1])
 
     @contextlib.contextmanager
@@ -58,7 +62,8 @@ class ProgressDeadline:
 
     @property
     def is_overdue(self) -> bool:
-        return get_time() > self._end_time or not self._link.is_up
+        # A failed sync counts only while the deadline is a guess: on a saturated link, syncs with good hubs time out.
+        return get_time() > self._end_time or not (self._link.is_up or self._monitor.get_samples())
 
     def record_progress(self, byte_count: int) -> None:
         self.transferred_bytes += byte_count
