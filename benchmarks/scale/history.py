@@ -30,6 +30,7 @@ from replayhub.transport.messages.base import Upload
 
 TASKS = [f"landmark-{index:02}" for index in range(24)]
 BATCH_SIZE = 500_000
+REPLICA_BATCH_SIZE = 4096
 FIRST_TIME = 1.7e9
 SECONDS_PER_SEGMENT = 1.2
 
@@ -107,11 +108,13 @@ def write_home_replicas(segment_count: int, generations: Mapping[str, int], hub_
     async def write_rows() -> None:
         async with open_database(data_path / "catalog.db") as database:
             index = ReplicaIndex(database)
-            await index.insert_held(sorted(uploads, key=lambda upload: upload.id))
-            settled = (
-                replica._replace(partner=partners[replica.id], partner_generation=generations[partners[replica.id]])
-                for replica in index.list_page("", len(uploads))
-            )
-            await index.record_attempts(settled, unsettled=[])
+            uploads.sort(key=lambda upload: upload.id)
+            for start in range(0, len(uploads), REPLICA_BATCH_SIZE):
+                await index.insert_held(batch := uploads[start : start + REPLICA_BATCH_SIZE])
+                settled = (
+                    replica._replace(partner=partners[replica.id], partner_generation=generations[partners[replica.id]])
+                    for replica in index.get_replicas(upload.id for upload in batch)
+                )
+                await index.record_attempts(settled, unsettled=[])
 
     asyncio.run(write_rows())
