@@ -112,10 +112,13 @@ def measure_durable_writes(size: int) -> Figures:
             os.fsync(file)
 
     durations, aligned_buffer = [], mmap.mmap(-1, size + -size % 65536)
-    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(3) as pool:
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(3 * WRITER_COUNT) as pool:
         for index in range(SAVE_COUNT):
             aligned_buffer[:size] = create_object(size)[1][-size:]
             start_time = time.monotonic()
             list(pool.map(write_file, [Path(directory, f"{index}-{copy}") for copy in range(3)]))
             durations.append(time.monotonic() - start_time)
-    return {"save ms": 1000 * statistics.median(durations)}
+        save_count, start_time = WRITER_COUNT * SAVES_PER_WRITER, time.monotonic()
+        list(pool.map(write_file, [Path(directory, str(index)) for index in range(3 * save_count)]))
+        rate = save_count * size / 1e6 / (time.monotonic() - start_time)
+    return {"save ms": 1000 * statistics.median(durations), "8 writers MB/s": rate}
