@@ -17,6 +17,18 @@ over a local socket, because a TLS connection cannot be passed on after its firs
 | Four, 1 MiB writes, read on the loop | 3.19 | 1.09 | 0.28 |
 | **Four, 256 KiB writes, read on the loop** | **3.97** | **0.89** | 0.19 |
 
+The finished hub, with authentication and admission, against the starting design and nginx, which have neither.
+`python -m experiments.server_stack` at 7ad266a: 4 server cores of an idle 32-core VM, 32 reader processes that hash every
+byte, the range of two alternating runs.
+
+| Server | Gbit/s | CPU s/GB | Median small request meanwhile, ms |
+|---|---|---|---|
+| Hub | 18.9-19.2 | 1.17-1.20 | 11.5-13.6 |
+| Four aiohttp processes | 21.2-24.2 | 1.27-1.32 | 6.2-6.9 |
+| Four nginx workers | 22.9-24.8 | 1.23-1.31 | 145-171 |
+
+Worker processes serve about 20% more, because they use 3.7 of the 4 cores and the hub uses 2.8. Both pass 10 Gbit/s.
+
 **Wrong guesses.**
 
 - `runtime_threads` does nothing for an embedded server: its source always builds a single-threaded runtime. Several
