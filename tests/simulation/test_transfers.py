@@ -57,6 +57,7 @@ class FakeHub:
 
     def __init__(self, name, limiter):
         self.name, self.channel, self.is_up = name, self, True
+        self.last_contact_time = None
         self.data = DATA
         self.fault = None
         self.transferred_bytes = 0
@@ -147,6 +148,18 @@ async def test_failed_sync_does_not_hedge_an_upload_that_progresses():
     site.hubs[0].is_up = False
     await site.upload_segment()
     assert site.get_transferred_bytes() == 2 * SIZE
+
+
+@run_simulated
+async def test_hedges_stop_when_the_first_hub_recovers():
+    site = FakeSite(4)
+    upload = asyncio.create_task(site.upload_segment())
+    await asyncio.sleep(8)
+    site.hubs[0].is_up = False
+    await asyncio.sleep(1)
+    site.hubs[0].is_up = True
+    await upload
+    assert SIZE < site.get_transferred_bytes() < 1.1 * SIZE
 
 
 @run_simulated

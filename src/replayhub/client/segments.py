@@ -9,10 +9,8 @@ import os
 import weakref
 from typing import Any
 
-from blake3 import blake3
-
 from replayhub.errors import InvalidSegmentError, UnavailableError
-from replayhub.segment.encoding import decode_arrays
+from replayhub.segment.encoding import compute_segment_id, decode_arrays
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.agent import Delivery
@@ -63,7 +61,7 @@ def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: 
                 # R7: the site verified the pages in memory. What is read back from the disk may differ from them.
                 # Unless the caller owns the file, Linux reports every page as cached.
                 is_owner = status.st_uid == os.geteuid()
-                if (is_mapped and is_owner and _is_in_page_cache(data)) or blake3(data).hexdigest() == entry.id:
+                if (is_mapped and is_owner and _is_in_page_cache(data)) or compute_segment_id([data]) == entry.id:
                     return data
     return download_segment(channel, entry.id, timeout_seconds)
 

@@ -68,6 +68,12 @@ async def upload_hedged(
     untried = list_hubs()
     deadlines: dict[HubLink, ProgressDeadline] = {}
 
+    def is_redundant(deadline: ProgressDeadline) -> bool:
+        return any(
+            deadline.transferred_bytes < other.transferred_bytes < upload.size and not other.is_overdue
+            for other in deadlines.values()
+        )
+
     async def generate_body(deadline: ProgressDeadline) -> AsyncGenerator[Chunk, None]:
         async with contextlib.aclosing(read_chunks(0, upload.size)) as chunks:
             while True:
@@ -75,6 +81,8 @@ async def upload_hedged(
                     chunk = await anext(chunks, None)
                 if chunk is None:
                     return
+                if is_redundant(deadline):
+                    raise UnavailableError("The upload continues at a hub that has received more of it.")
                 deadline.record_progress(len(chunk))
                 yield chunk
 
@@ -88,7 +96,8 @@ async def upload_hedged(
                 del deadlines[link]
 
     def may_hedge() -> bool:
-        if deadlines and all(map(_is_silent, deadlines)) and (hubs := set(list_hubs())) and hubs.isdisjoint(untried):
+        is_stuck = deadlines and all(deadline.is_expired and _is_silent(link) for link, deadline in deadlines.items())
+        if is_stuck and (hubs := set(list_hubs())) and hubs.isdisjoint(untried):
             raise UnavailableError(f"Hub {next(iter(deadlines)).name} is silent. A retry can use another hub.")
         return all(deadline.is_overdue for deadline in deadlines.values())
 

@@ -61,9 +61,13 @@ class ProgressDeadline:
         self.record_progress(0)
 
     @property
+    def is_expired(self) -> bool:
+        return get_time() > self._end_time
+
+    @property
     def is_overdue(self) -> bool:
         # A failed sync counts only while the deadline is a guess: on a saturated link, syncs with good hubs time out.
-        return get_time() > self._end_time or not (self._link.is_up or self._monitor.get_samples())
+        return self.is_expired or not (self._link.is_up or self._monitor.get_samples())
 
     def record_progress(self, byte_count: int) -> None:
         self.transferred_bytes += byte_count

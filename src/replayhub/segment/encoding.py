@@ -49,10 +49,15 @@ def encode_segment(arrays: Mapping[Any, Any], task: str) -> EncodedSegment:
         array = np.ascontiguousarray(arrays_by_name[column.name], NUMPY_TYPES[column.dtype])
         column_bytes = array.reshape(-1).view(np.uint8)
         buffers.append((np.minimum(column_bytes, 1) if column.dtype == "BOOL" else column_bytes).data)
-    hasher = blake3(max_threads=HASH_THREAD_COUNT if header.size >= MIN_PARALLEL_HASH_BYTES else 1)
+    return EncodedSegment(compute_segment_id(buffers), header, buffers)
+
+
+def compute_segment_id(buffers: list[memoryview]) -> str:
+    is_large = sum(buffer.nbytes for buffer in buffers) >= MIN_PARALLEL_HASH_BYTES
+    hasher = blake3(max_threads=HASH_THREAD_COUNT if is_large else 1)
     for buffer in buffers:
         hasher.update(buffer)
-    return EncodedSegment(hasher.hexdigest(), header, buffers)
+    return hasher.hexdigest()
 
 
 def flatten_columns(arrays: Mapping[Any, Any], parent_path: tuple[str, ...] = ()) -> Iterator[tuple[str, NDArray[Any]]]:
