@@ -41,11 +41,11 @@ class Injector:
     def _hold_fault(self):
         time.sleep(self.random.uniform(1, 3))
 
-    def save_segments(self, count=4, excluded_site=None):
+    def save_segments(self, count=4, excluded_site=None, size_bytes=None):
         learner = self.learners[self.random.choice([s.name for s in self.network.sites if s is not excluded_site])]
         ids = []
         for _ in range(count):
-            retry_call(lambda: ids.append(learner.publish_segment()))
+            retry_call(lambda: ids.append(learner.publish_segment(size_bytes=size_bytes)))
         retry_call(learner.wait_for_receipts)
         return ids
 
@@ -254,6 +254,7 @@ class Injector:
         self.network.register_node(self.network.directory / name / "hub.toml")
         self.workload.start_observers()
         self.network.nodes[name].restart()
+        self.save_segments(8, size_bytes=4 * SLOW_LINK_BYTES_PER_SECOND)  # Each takes 4 s to move.
         self.network.throttle_links(self.hubs, self.hubs, SLOW_LINK_BYTES_PER_SECOND)
         self.network.run_admin_cli("hub", "remove", hub.name, "--yes")
         hub.kill()
