@@ -20,15 +20,15 @@ was written from the promises, the docs and the client code, without reading the
 | Nothing is handed twice as unseen, even if published twice. | P1, P3, R14, R16 | `unseen_once` |
 | Nothing is skipped or learned twice across commits, crashes and loads. An agent's own segments are excluded. | P3, R15, R17 | `exactly_once` |
 | A second process fences the first. | R17 | `fencing` |
-| All nodes list every saved segment within 60 s. | P4, R1 | `convergence` |
+| All nodes list every saved segment within 60 s. | P4, R1 | `convergence`, `catch_up` |
 | Nothing is corrupt or listed twice. Pulls obey `tasks` and `limit`. | P4, R7 | `integrity` |
 | A pruned segment never reappears on a node that applied the prune. | P5, R8 | `pruned` |
 | Prunes arrive before later adds. | R9 | `prune_order` |
 | Errors are the documented ones, agents ride out restarts, and `verify` passes after repair. | Interface | `failures` |
 
 Not checked: F1, overload (F2, R18), R3 (no clock faults), R11, credentials, `reject`, `start`, readers, and which
-segments a cap selects. The 60 s of P4 are timed only at the end, from when the outboxes are empty. The bound for a cap
-is statistical: at least 70% of the documented share remains.
+segments a cap selects. The 60 s of P4 are timed only after `concurrent_saves`, and at the end, from when the outboxes
+are empty. The bound for a cap is statistical: at least 70% of the documented share remains.
 
 ## Choices
 
@@ -45,14 +45,40 @@ b688f59.
 
 ## Mutants
 
-| Mutant | Failed check | Runs |
-|---|---|---|
-| R2 | `isolated_hubs` | 3 of 3 |
-| R8 | `pruned` | 3 of 3 |
-| R14 | `unseen_once` | 3 of 3 |
+A mutant counts as caught only if the check named here fails; a timeout or another check does not count. Each was
+caught with seeds 1 and 2. With `--control` (seed 1, 30 s), every scenario here passed on the unmodified package, as did
+a run of all 18 scenarios (seed 3, 240 s, 33 faults, 1,485 "saved" answers). The runs span 8013e8d to 373533a.
 
-The other mutants have a scenario but no result yet. The runs of R16 stopped at the fencing bug, so they do not count.
-With `--control`, 17 of 18 runs passed, and the other found that bug.
+| Rule | Mutant | Scenario | Failed `check_` |
+|---|---|---|---|
+| R1 | Every hub process uses the same origin | `concurrent_saves` | `catch_up` |
+| R2 | A record takes effect without a second hub | `hub_isolation` | `isolated_hubs` |
+| R4 | A hub answers "saved" without the second copy | `hub_isolation` | `two_copies` |
+| R5 | A hub deletes files that its database does not know | `catalog_loss_without_repair` | `two_copies` |
+| R6 | A hub evicts a replica that is not at home without any vouch | `offline_bit_rot` | `two_copies` |
+| R7 | Receivers do not compare the hash | `bit_rot` | `integrity` |
+| R8 | An add that arrives after its prune is listed | `concurrent_prune` | `pruned` |
+| R9 | A sender puts adds and gaps before prunes | `prune_backlog` | `prune_order` |
+| R10 | A hub counts and prunes segments whose home it is not | `partition` | `deliberate_prunes` |
+| R12 | A hub with an old disk answers clients at once | `hub_restore` | `listings_grow` |
+| R13 | A leaving hub does not wait for its replicas to move | `hub_replacement` | `two_copies` |
+| R14 | A batch is handed over before it is durable | `site_crash` | `unseen_once` |
+| R15 | A commit covers segments that were not yielded | `agent_crash` | `exactly_once` |
+| R16 | A rebuilt site does not treat the catalog as handed | `site_data_loss` | `unseen_once` |
+| R17 | A segment whose download fails is skipped | `site_isolation` | `exactly_once` |
+
+Five results needed a stronger test:
+
+- **R1** first failed only through a stalled run, and then survived saves on both sides of a partition: the test's
+  operator pruned the segments on which the catalogs differed. It now prunes only what every hub has listed, and
+  `catch_up` times P4. The margin is small, because the audit starts to repair reused dots after about 60 s.
+- **R5** survived `catalog_loss`, probably because the peers had already replaced the files that it deleted. In the
+  new scenario, the peers cannot reach each other.
+- **R10** survived because a slow machine saved 43 segments and never reached the cap. The run now fills the caps
+  first. The mutant then retains about 1.0 MB; the documented share is 2.0 MB.
+- **R15** survived `site_crash`, which left a commit in the middle of a batch to chance. `agent_crash` forces one.
+- **R13** was caught only at the second and the fifth replacement. With 1.2 MB segments on the slow links, it is caught
+  at the first.
 
 ## Separate machines
 
@@ -67,5 +93,8 @@ At 86c1b3e: four hubs, two sites and one client machine with four agents; 40 MB 
 | Hub machines replaced by empty ones | 2 |
 
 There was no violation in 639 "saved" answers, 1,907 deliveries, 134 agent starts, 116 prune requests and 10,595
-listings. Pauses and partitions lasted 1 to 3 s, except one partition of 100 s. Three times, a hub logged a missing
-replica directly after a power loss. No check failed and `verify` passed, but the cause is not established.
+listings. Pauses and partitions lasted 1 to 3 s, except one partition of 100 s.
+
+**Observation O1, explained.** Three times, a hub logged a missing replica directly after a power loss; no check failed
+and `verify` passed. A replica's row is committed before its file is named and deleted after it, and nothing is
+acknowledged in between. A power loss in either interval leaves a row without a file, on which no promise depends.
