@@ -20,7 +20,7 @@ with eight stalled downloads each held all 96 slots for 30 s. And the second cop
 
 - The first rotation dropped a client while it wrote its chunk, and readmitted it last. In the unit test, a client with
   eight downloads got 249 turns against 197. A client now keeps its rank until a turn finds its queue empty.
-- With 96 shared slots and 170 reserved ones the hub reached 516 MB. The shared slots were halved.
+- With 96 shared slots and 170 reserved ones the hub reached 516 MB. With 48 shared slots: 450 MB.
 - With 40 site nodes on the hub's own machine and disk, upload p99 rose 17-fold, while 150 clients that write nothing
   left it unchanged at the same 1.5 GB/s. That scenario needs separate machines.
 
