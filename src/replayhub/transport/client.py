@@ -67,6 +67,8 @@ def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
 
 @contextlib.contextmanager
 def _translate_client_errors(url: str) -> Iterator[None]:
+    task = cast("asyncio.Task[object]", asyncio.current_task())
+    cancellation_count = task.cancelling()
     try:
         yield
     except TimeoutError as error:
@@ -76,6 +78,8 @@ def _translate_client_errors(url: str) -> Iterator[None]:
         cause = causes[-1]["message"] if causes else str(error)
         remedy = next((text for keyword, text in _REMEDIES.items() if keyword in cause), "")
         raise UnreachableError(f"Cannot reach {url}: {cause}.{remedy}") from error
+    if task.cancelling() > cancellation_count:
+        raise asyncio.CancelledError  # A call to pyreqwest sometimes returns its result despite a cancellation.
 
 
 class _RequestBody:
