@@ -12,7 +12,7 @@ import botocore.config
 import botocore.session
 
 from benchmarks.peers.http_client import HttpClient
-from benchmarks.peers.store import NODE_COUNT, Store, find_program, retry_call
+from benchmarks.peers.store import PEER_COUNT, Store, find_program, retry_call
 
 BUCKET = "segments"
 CONFIG_TEMPLATE = """
@@ -71,14 +71,14 @@ class Garage(Store):
 
     def start_nodes(self) -> GarageClient:
         secret = secrets.token_hex(32)
-        for index in range(NODE_COUNT):
+        for index in range(PEER_COUNT):
             port, directory = self.base_port + index, self.directory / str(index)
             config = CONFIG_TEMPLATE.format(
-                store=self, directory=directory, secret=secret, port=port, rpc_port=port + NODE_COUNT
+                store=self, directory=directory, secret=secret, port=port, rpc_port=port + PEER_COUNT
             )
             directory.with_suffix(".toml").write_text(config)
             self.start_process("garage", "-c", directory.with_suffix(".toml"), "server")
-        for index in range(NODE_COUNT):
+        for index in range(PEER_COUNT):
             retry_call(functools.partial(self._join_node, index))
         self._run_command("layout apply --version 1")
         retry_call(lambda: self._run_command(f"bucket create {BUCKET}"))

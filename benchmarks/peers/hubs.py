@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.peers.http_client import HttpClient
-from benchmarks.peers.store import NODE_COUNT, TIMEOUT_SECONDS, Store
+from benchmarks.peers.store import PEER_COUNT, TIMEOUT_SECONDS, Store
 from replayhub import Agent
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import create_local_inventory
@@ -23,7 +23,7 @@ SITE_COUNT = 40
 class TlsStore(Store):
     def provision_nodes(self) -> HttpClient:
         """Write credentials, and return a client with which the sites reach a server that has hub-1's certificate."""
-        inventory = create_local_inventory(NODE_COUNT, SITE_COUNT, self.base_port)
+        inventory = create_local_inventory(PEER_COUNT, SITE_COUNT, self.base_port)
         inventory.sites[0].preferred_hub = "hub-1"
         provision_network(self.directory, inventory)
         sites = [NodeDirectory(self.directory / site.name) for site in inventory.sites]

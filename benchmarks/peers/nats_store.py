@@ -12,7 +12,7 @@ import nats
 import uvloop
 from nats.js import JetStreamContext
 
-from benchmarks.peers.store import NODE_COUNT, TIMEOUT_SECONDS, Store, retry_call, wait_for_port
+from benchmarks.peers.store import PEER_COUNT, TIMEOUT_SECONDS, Store, retry_call, wait_for_port
 
 BUCKET = "segments"
 CHUNK_BYTES = 1024 * 1024  # The server syncs every message, so the default of 128 KiB is slower.
@@ -22,7 +22,7 @@ listen: "127.0.0.1:{port}"
 max_payload: 8MB
 write_deadline: "120s"
 jetstream {{ store_dir: "{directory}/{port}", sync_interval: always }}
-cluster {{ name: benchmark, listen: "127.0.0.1:{cluster_port}", routes: {routes} }}
+cluster {{ name: benchmark, listen: "127.0.0.1:{route_port}", routes: {routes} }}
 """
 
 
@@ -68,10 +68,10 @@ class NatsClient:
 
 class Nats(Store):
     def start_nodes(self) -> NatsClient:
-        ports = range(self.base_port, self.base_port + NODE_COUNT)
-        routes = json.dumps([f"nats://127.0.0.1:{port + NODE_COUNT}" for port in ports])
+        ports = range(self.base_port, self.base_port + PEER_COUNT)
+        routes = json.dumps([f"nats://127.0.0.1:{port + PEER_COUNT}" for port in ports])
         for port in ports:
-            values = {"port": port, "cluster_port": port + NODE_COUNT, "directory": self.directory, "routes": routes}
+            values = {"port": port, "route_port": port + PEER_COUNT, "directory": self.directory, "routes": routes}
             (config_path := self.directory / f"{port}.conf").write_text(CONFIG_TEMPLATE.format(**values))
             self.start_process("nats-server", "-c", config_path)
         wait_for_port(self.base_port)
@@ -81,5 +81,5 @@ class Nats(Store):
         """Return the name of the bucket's leader, which is its port."""
         async with await nats.connect(f"nats://127.0.0.1:{self.base_port}") as connection:
             stream = connection.jetstream(timeout=1)
-            await stream.create_object_store(BUCKET, replicas=NODE_COUNT)
+            await stream.create_object_store(BUCKET, replicas=PEER_COUNT)
             return (await stream.stream_info(f"OBJ_{BUCKET}")).cluster.leader

@@ -4,7 +4,7 @@ import json
 from collections.abc import Callable
 
 from benchmarks.peers.http_client import HttpClient
-from benchmarks.peers.store import NODE_COUNT, Store, retry_call
+from benchmarks.peers.store import PEER_COUNT, Store, retry_call
 
 GRPC_PORT_OFFSET = 100
 
@@ -33,7 +33,7 @@ class SeaweedVolumes(Store):
     def start_nodes(self) -> HttpClient:
         master_options = ["-peers=none", "-defaultReplication=001", "-telemetry=false"]
         self.start_server("master", self.base_port, f"-mdir={self.directory}", *master_options)
-        for index in range(1, NODE_COUNT + 1):
+        for index in range(1, PEER_COUNT + 1):
             (directory := self.directory / str(index)).mkdir()
             options = ["-max=30", "-concurrentUploadLimitMB=0", "-concurrentDownloadLimitMB=0"]
             self.start_server("volume", self.base_port + index, f"-dir={directory}", self.master_option, *options)
@@ -50,8 +50,8 @@ class SeaweedVolumes(Store):
         self.start_process("weed", "-logtostderr", role, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", *ports, *options)
 
     def _create_volumes(self, client: HttpClient) -> None:
-        if client.send_request("GET", f"{client.base_url}dir/status").count(b'"PublicUrl"') < NODE_COUNT:
-            raise ConnectionError(f"Fewer than {NODE_COUNT} volume servers have registered.")
+        if client.send_request("GET", f"{client.base_url}dir/status").count(b'"PublicUrl"') < PEER_COUNT:
+            raise ConnectionError(f"Fewer than {PEER_COUNT} volume servers have registered.")
         client.send_request("GET", f"{client.base_url}vol/grow?count=18")
 
 
@@ -60,7 +60,7 @@ class SeaweedFiler(SeaweedVolumes):
 
     def start_nodes(self) -> FilerClient:
         super().start_nodes()
-        port = self.base_port + NODE_COUNT + 1
+        port = self.base_port + PEER_COUNT + 1
         paths = [f"-defaultStoreDir={self.directory}", f"-localSocket={self.directory}/filer.sock"]
         self.start_server("filer", port, self.master_option, "-defaultReplicaPlacement=001", *paths)
         self.process_ids.insert(0, self.process_ids.pop())

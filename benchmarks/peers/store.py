@@ -19,7 +19,7 @@ from replayhub.deployment.local_network import reserve_ports
 
 T = TypeVar("T")
 
-NODE_COUNT = 3
+PEER_COUNT = 3
 TIMEOUT_SECONDS = 120
 RETRY_SECONDS = 0.05
 

@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from benchmarks.peers.garage import GarageClient, ThreeCopyGarage
 from benchmarks.peers.seaweedfs import FilerClient, SeaweedFiler
-from benchmarks.peers.store import NODE_COUNT, Store, download_verified, retry_call, run_store
+from benchmarks.peers.store import PEER_COUNT, Store, download_verified, retry_call, run_store
 from benchmarks.rounds.records import Records
 from benchmarks.rounds.schedule import Plan
 from replayhub.segment.encoding import HASH_THREAD_COUNT
@@ -98,8 +98,8 @@ class PeerSystem:
         self._plan = plan
 
     def write_configuration(self, plan_directory: Path) -> None:
-        if len(self._plan.hosts) > 1 or len(self._plan.hubs) != NODE_COUNT:
-            raise click.UsageError(f"A peer runs only with the command `local` and --hubs {NODE_COUNT}.")
+        if len(self._plan.hosts) > 1 or len(self._plan.hubs) != PEER_COUNT:
+            raise click.UsageError(f"A peer runs only with the command `local` and --hubs {PEER_COUNT}.")
 
     @contextlib.contextmanager
     def run_nodes(self, host: str, plan_directory: Path, data_directory: Path) -> Iterator[Records]:

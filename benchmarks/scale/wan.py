@@ -27,7 +27,7 @@ MAX_PACKET_BYTES = 1500
 
 def get_address(host_index: int) -> str:
     """Host 0 is the benchmark, whose packets are never delayed or dropped. The hubs follow."""
-    return f"10.77.0.{host_index + 1}"
+    return f"192.0.2.{host_index + 1}"
 
 
 def create_wan_inventory(hub_count: int) -> Inventory:
@@ -57,7 +57,7 @@ class Wan:
         for host_index, hub in enumerate(hubs, 1):
             with ThreadPoolExecutor(1) as thread:
                 self._descriptors.append(thread.submit(_enter_new_namespace, host_index).result())
-                thread.submit(hub.start, environment={"NO_PROXY": "10.77.0.0/24"}).result()
+                thread.submit(hub.start, environment={"NO_PROXY": "192.0.2.0/24"}).result()
         for host_index in range(len(self._descriptors)):
             context.Process(target=self._forward_packets, args=(host_index, hubs), daemon=True).start()
         for hub in hubs:
