@@ -13,6 +13,7 @@ black-box test are in `black-box-check.md`.
 | 4585 | A drain never ended | An upload that had passed the "is active" check finished after the hub had sealed itself. | A hub seals only with no transfer running. |
 | 126 | A surplus copy stayed | A replica settled while a hub counted as absent, and the hub returned before any sweep had seen that view. | Plans use the placement of the last sweep. |
 | 1118 | A surplus copy stayed for ten minutes | Its holder was in back-off when the home obtained its copy. | A home that settles tells the other holders. |
+| 44178, 64331 | A drain paused for ten minutes | Flapping links had used up a replica's retries, and one more lost message then cost the longest back-off. | The longest back-off grows with the backlog, from 10 s. |
 | 157 | A live agent was fenced after its site was restored | The backup's sessions and fenced list outlived the recovery. | Recovery ends every session. |
 | 8391 | The same, after a wipe | A delayed copy of an old open arrived after the rebuild. | An open names the site's disk generation. |
 

@@ -10,6 +10,8 @@ from replayhub.transport.messages.base import Upload
 
 FIRST_CHECK_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 600.0
+SMALL_BACKLOG_RETRY_SECONDS = 10.0
+RETRIES_PER_SECOND = 100.0
 BATCHING_DELAY_SECONDS = 0.1
 HASH_BATCH_BYTES = 512 * 1024 * 1024
 UNCHECKED_PARTNER = "?"  # The partner of a new replica until its first check. It is not a valid hub name.
@@ -169,9 +171,14 @@ class ReplicaIndex:
     async def record_attempts(self, settled: Iterable[Replica], unsettled: Iterable[Replica]) -> None:
         """Store each replica's partner, and retry the unsettled ones later. A row that was rescheduled stays due."""
         next_dues: list[tuple[Replica, float | None]] = [(replica, None) for replica in settled]
+        # Back-off exists to bound the cost of a large backlog. A small one is retried soon, however often it failed.
+        backlog_count = sum(group.replica_count for group in self.list_groups() if group.is_due)
+        max_delay_seconds = min(
+            MAX_RETRY_DELAY_SECONDS, SMALL_BACKLOG_RETRY_SECONDS + backlog_count / RETRIES_PER_SECOND
+        )
         for replica in unsettled:
             delay_seconds = FIRST_CHECK_DELAY_SECONDS * 1.5 ** min(replica.attempt_count, 32)
-            next_dues.append((replica, self._get_now() + min(delay_seconds, MAX_RETRY_DELAY_SECONDS)))
+            next_dues.append((replica, self._get_now() + min(delay_seconds, max_delay_seconds)))
         await self._write_rows(
             "UPDATE replicas SET due = ?, attempt_count = attempt_count + 1, partner = ?, partner_generation = ? "
             "WHERE id = unhex(?) AND state = ? AND due = ?",

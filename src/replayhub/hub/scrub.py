@@ -15,6 +15,7 @@ from replayhub.transport.service import Principal
 
 PAGE_REPLICA_COUNT = 512
 SEEK_COST_BYTES = 128 * 1024  # What opening a file counts towards the rate limit, however small it is.
+STATUS_COST_BYTES = 8 * 1024
 
 
 class _Progress(msgspec.Struct):
@@ -42,6 +43,7 @@ class Scrubber:
         last_id = ""
         while page := self._replicas.index.list_page(last_id, PAGE_REPLICA_COUNT):
             last_id = page[-1].id
+            await self._rate_limiter.consume(len(page) * STATUS_COST_BYTES)
             missing_ids = await self._environment.run_blocking(
                 lambda: [replica.id for replica in page if not self._replicas.has_file(replica)]
             )
