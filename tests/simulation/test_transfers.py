@@ -99,11 +99,11 @@ class FakeSite:
     async def upload_segment(self):
         await upload_hedged(Upload(SEGMENT.id, SIZE), read_chunks, self.hubs.copy, self._monitor)
 
-    async def download_segment(self):
+    async def download_segment(self, should_suspend=None):
         cache = SegmentCache(create_files(), lambda: 10**9, lambda _segment_id: None)
         catalog = SimpleNamespace(get_add=lambda _segment_id: SEGMENT)
         fetcher = SegmentFetcher(catalog, cache, self._monitor, lambda _segment_id: self.hubs, asyncio.create_task)
-        await fetcher.fetch_segment(SEGMENT.id)
+        await fetcher.fetch_segment(SEGMENT.id, should_suspend)
         assert cache.files.volume.open_file(SEGMENT.id).read(0, 2 * SIZE) == DATA
 
 
@@ -148,6 +148,25 @@ async def test_failed_sync_does_not_hedge_an_upload_that_progresses():
     site.hubs[0].is_up = False
     await site.upload_segment()
     assert site.get_transferred_bytes() == 2 * SIZE
+
+
+@run_simulated
+async def test_failed_syncs_with_all_hubs_do_not_hedge_the_first_upload():
+    site = FakeSite(4)
+    for hub in site.hubs:
+        hub.is_up = False
+    await site.upload_segment()
+    assert site.get_transferred_bytes() == SIZE
+
+
+@run_simulated
+async def test_suspended_download_frees_the_link_and_resumes_at_its_offset():
+    site = FakeSite(4)
+    download = asyncio.create_task(site.download_segment(should_suspend=lambda: 5 < get_time() < 100))
+    await asyncio.sleep(99)
+    assert 0 < site.get_transferred_bytes() < SIZE / 4
+    await download
+    assert site.hubs[0].transferred_bytes == site.get_transferred_bytes() == SIZE
 
 
 @run_simulated

@@ -36,11 +36,16 @@ class _OverdueError(UnreachableError):
     """A hub missed its progress deadline."""
 
 
+class _SuspendedError(Exception):
+    """A download closed its connection to free the link."""
+
+
 @dataclass
 class _PartialDownload:
     """The bytes received so far. Every hub has the same bytes for an ID, so any hub can supply the remainder."""
 
     id: str
+    should_suspend: Callable[[], bool] | None
     incoming: IncomingSegment | None = None
     senders: dict[HubLink, None] = field(default_factory=dict)
     resources: contextlib.AsyncExitStack = field(default_factory=contextlib.AsyncExitStack)
@@ -48,6 +53,10 @@ class _PartialDownload:
     @property
     def offset(self) -> int:
         return self.incoming.received_bytes if self.incoming else 0
+
+    @property
+    def is_suspended(self) -> bool:
+        return self.should_suspend is not None and self.should_suspend()
 
     async def reset(self) -> None:
         self.incoming, self.senders = None, {}
@@ -74,10 +83,13 @@ class SegmentFetcher:
         self._downloads: dict[str, tuple[_PartialDownload, asyncio.Task[ReplayHubError | None]]] = {}
         self._changed = Signal()
 
-    async def fetch_segment(self, segment_id: str) -> None:
-        """Return once the cache holds the verified segment. A cancelled caller leaves the download running."""
+    async def fetch_segment(self, segment_id: str, should_suspend: Callable[[], bool] | None = None) -> None:
+        """Return once the cache holds the verified segment. A cancelled caller leaves the download running.
+
+        The download is suspended while `should_suspend` returns True, unless a caller without one has joined it.
+        """
         if not self._cache.is_ready(segment_id):
-            _, task = self._start_download(segment_id)
+            _, task = self._start_download(segment_id, should_suspend)
             if error := await asyncio.shield(task):
                 raise error
 
@@ -91,12 +103,17 @@ class SegmentFetcher:
             raise error
         return partial.incoming
 
-    def _start_download(self, segment_id: str) -> tuple[_PartialDownload, "asyncio.Task[ReplayHubError | None]"]:
+    def _start_download(
+        self, segment_id: str, should_suspend: Callable[[], bool] | None = None
+    ) -> tuple[_PartialDownload, "asyncio.Task[ReplayHubError | None]"]:
         if segment_id not in self._downloads:
-            partial = _PartialDownload(segment_id)
+            partial = _PartialDownload(segment_id, should_suspend)
             task = self._start_task(self._fill_cache(partial))
             task.add_done_callback(lambda _task: self._changed.notify())
             self._downloads[segment_id] = partial, task
+        elif should_suspend is None:
+            partial, _ = self._downloads[segment_id]
+            partial.should_suspend = None
         return self._downloads[segment_id]
 
     async def _fill_cache(self, partial: _PartialDownload) -> ReplayHubError | None:
@@ -122,6 +139,8 @@ class SegmentFetcher:
         slow_links: set[HubLink] = set()
         errors: list[ReplayHubError] = []
         while queue:
+            while partial.is_suspended:
+                await self._changed.wait(CHECK_INTERVAL_SECONDS)
             link, start_offset = queue.popleft(), partial.offset
             try:
                 return await self._download_from(
@@ -129,6 +148,8 @@ class SegmentFetcher:
                 )
             except SegmentPrunedError:
                 raise
+            except _SuspendedError:
+                queue.appendleft(link)
             except _OverdueError:
                 slow_links.add(link)
                 queue.append(link)
@@ -145,6 +166,8 @@ class SegmentFetcher:
             task = asyncio.create_task(self._receive_remainder(link, partial, deadline))
             try:
                 while not task.done():
+                    if partial.is_suspended and partial.offset < size:
+                        raise _SuspendedError  # If it only stopped reading, the hub would fill the receive buffer.
                     if may_abandon and deadline.is_overdue and partial.offset < size:
                         raise _OverdueError(f"Hub {link.name} is too slow.")
                     await asyncio.wait([task], timeout=CHECK_INTERVAL_SECONDS)

@@ -99,7 +99,12 @@ async def upload_hedged(
         is_stuck = deadlines and all(deadline.is_expired and _is_silent(link) for link, deadline in deadlines.items())
         if is_stuck and (hubs := set(list_hubs())) and hubs.isdisjoint(untried):
             raise UnavailableError(f"Hub {next(iter(deadlines)).name} is silent. A retry can use another hub.")
-        return all(deadline.is_overdue for deadline in deadlines.values())
+        # A saturated link fails the syncs with all hubs. One counts against a hub only if the next hub still answers.
+        is_next_hub_up = bool(untried) and untried[0].is_up
+        return all(
+            deadline.is_expired or (deadline.is_overdue and _is_silent(link) and is_next_hub_up)
+            for link, deadline in deadlines.items()
+        )
 
     await run_hedged(send_segment, untried.copy(), CHECK_INTERVAL_SECONDS, may_hedge)
 

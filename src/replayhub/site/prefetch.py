@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from pyroaring import BitMap64
@@ -95,22 +95,22 @@ class Prefetcher:
         finally:
             self._active_demands.remove(segment_id)
 
-    async def prefetch_next(self) -> None:
+    async def prefetch_next(self, should_suspend: Callable[[], bool]) -> None:
         await self._queued.wait_until(lambda: self.queue)
         if not self._mirror.rank_hubs() or not self._node.cache.has_room_for(self.queue.peek().add.size):
             await asyncio.sleep(RETRY_SECONDS)  # Evicting an unread segment would only mean downloading it twice.
             return
         job = self.queue.pop()
-        if not await self._download(job) and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
+        if not await self._download(job, should_suspend) and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
             await asyncio.sleep(RETRY_SECONDS)
             self.queue.push(job.add.task, job.add.site, job._replace(attempt_count=job.attempt_count + 1))
 
-    async def _download(self, job: Job) -> bool:
+    async def _download(self, job: Job, should_suspend: Callable[[], bool] | None = None) -> bool:
         """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
         segment_id = job.add.id
         await self._outbox.changed.wait_until(lambda: segment_id not in self._outbox.entries, OWN_UPLOAD_WAIT_SECONDS)
         try:
-            await self._node.fetcher.fetch_segment(segment_id)
+            await self._node.fetcher.fetch_segment(segment_id, should_suspend)
         except ReplayHubError as error:
             logger.debug("Cannot download segment %s: %s", segment_id, error)
             now = get_time()

@@ -106,7 +106,10 @@ class Site(Node):
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
             *(repeat_forever(self.uploader.upload_arrival) for _ in range(ARRIVAL_CONCURRENCY)),
             *(repeat_forever(self.prefetcher.serve_demand) for _ in range(prefetch.DEMAND_CONCURRENCY)),
-            *(repeat_forever(self.prefetcher.prefetch_next) for _ in range(prefetch.PREFETCH_CONCURRENCY)),
+            *(  # Uploads have priority: their TCP acknowledgements queue behind the downloads.
+                repeat_forever(lambda: self.prefetcher.prefetch_next(should_suspend=self.uploader.has_slow_upload))
+                for _ in range(prefetch.PREFETCH_CONCURRENCY)
+            ),
         ]
 
     def authenticate(self, token: str) -> Principal:

@@ -6,6 +6,7 @@ import functools
 import logging
 from collections.abc import AsyncGenerator, Iterator
 
+from replayhub.concurrency import get_time
 from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
@@ -23,6 +24,7 @@ UPLOAD_CONCURRENCY = 4
 ARRIVAL_CONCURRENCY = 4  # Separate workers, so that an agent that stalls while it sends cannot block the queue.
 FIRST_RETRY_SECONDS = 0.1
 MAX_RETRY_SECONDS = 3.0
+SLOW_UPLOAD_SECONDS = 5.0
 
 
 class Uploader:
@@ -32,7 +34,11 @@ class Uploader:
         self._outbox = outbox
         self._throughput = ThroughputMonitor(prior=node.throughput)  # The uplink may be slower than the downlink.
         self._active_ids: set[str] = set()
+        self._start_times: dict[str, float] = {}
         self._retry_seconds = FIRST_RETRY_SECONDS
+
+    def has_slow_upload(self) -> bool:
+        return any(get_time() - start_time > SLOW_UPLOAD_SECONDS for start_time in self._start_times.values())
 
     def _find_next(self) -> Upload | None:
         waiting = (entry.upload for entry in self._outbox.entries.values() if entry.upload.id not in self._active_ids)
@@ -101,7 +107,11 @@ class Uploader:
             return read_chunks(start, stop)
 
         await self._egress.check_upload(upload, read_chunks)
-        await upload_hedged(upload, start_transmission, lambda: self._list_hubs(upload.id), self._throughput)
+        self._start_times[upload.id] = get_time()
+        try:
+            await upload_hedged(upload, start_transmission, lambda: self._list_hubs(upload.id), self._throughput)
+        finally:
+            del self._start_times[upload.id]
 
     async def _postpone(self, upload: Upload, error: ReplayHubError) -> None:
         logger.warning("Segment %s is not saved yet, and will be retried: %s", upload.id, error)

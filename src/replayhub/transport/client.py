@@ -34,6 +34,8 @@ from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
 CONNECT_TIMEOUT = timedelta(seconds=10)
 IDLE_CONNECTION_TIMEOUT = timedelta(seconds=180)  # Below the server's, and below that of common firewalls.
 INACTIVITY_TIMEOUT_SECONDS = 30.0
+MAX_BUFFERED_BYTES = 20 * 1024 * 1024  # The send buffer of deploy/sysctl/, and the chunks that pyreqwest reads ahead.
+MIN_UPLOAD_BYTES_PER_SECOND = 50e3
 DOWNLOAD_CHUNK_BYTES = 512 * 1024
 MESSAGE_CHUNK_BYTES = 64 * 1024
 
@@ -59,6 +61,7 @@ def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
         .zstd(False)
         .follow_redirects(False)
         .connect_timeout(CONNECT_TIMEOUT)
+        .tcp_user_timeout(timedelta(seconds=INACTIVITY_TIMEOUT_SECONDS))  # Detects a dead link while buffers drain.
         .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
         .default_headers({"accept": MSGPACK_TYPE, "accept-encoding": "identity"})
         .build()
@@ -89,6 +92,7 @@ class _RequestBody:
         self._chunks = chunks
         self._inactivity = inactivity
         self._is_closed = False
+        self._read_bytes = 0
         self._read: asyncio.Future[Chunk | None] | None = None
 
     def __aiter__(self) -> Self:
@@ -101,7 +105,10 @@ class _RequestBody:
         # A body that ends before its Content-Length aborts the connection, so the receiver cannot take it as complete.
         if self._is_closed or self._inactivity.expired() or not self._read or (chunk := self._read.result()) is None:
             raise StopAsyncIteration
-        self._inactivity.reschedule(get_time() + INACTIVITY_TIMEOUT_SECONDS)
+        # No progress is visible while the buffers drain, which on a slow link takes longer than the timeout.
+        self._read_bytes += len(chunk)
+        drain_seconds = min(self._read_bytes, MAX_BUFFERED_BYTES) / MIN_UPLOAD_BYTES_PER_SECOND
+        self._inactivity.reschedule(get_time() + drain_seconds + INACTIVITY_TIMEOUT_SECONDS)
         return memoryview(chunk)
 
     async def _read_chunk(self) -> Chunk | None:
