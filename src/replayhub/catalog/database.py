@@ -22,7 +22,7 @@ from replayhub.errors import ConfigurationError, ReplayHubError, StorageFullErro
 T = TypeVar("T")
 
 FORMAT_VERSION = 1
-CHECKPOINT_PAGE_COUNT = 4000
+CHECKPOINT_PAGE_COUNT = 1000
 PAGE_CACHE_KIB = 16_384
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS node_state (key TEXT PRIMARY KEY, value NOT NULL) WITHOUT ROWID"

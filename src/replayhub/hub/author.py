@@ -35,13 +35,15 @@ class RecordAuthor:
             await self._publish_records(Kind.ADD, [add])
             self._catalog.check_not_pruned(upload.id)
 
-    async def publish_prunes(self, segment_ids: Sequence[str], actor: str, reason: str) -> Dot | None:
+    async def publish_prunes(
+        self, segment_ids: Sequence[str], actor: str, reason: str, record_size: int = MAX_IDS_PER_PRUNE
+    ) -> Dot | None:
         """Prune the IDs that are not pruned yet, with pauses between records so that uploads can commit."""
         dot, busy_seconds = None, 0.0
-        for start in range(0, len(segment_ids), MAX_IDS_PER_PRUNE):
+        for start in range(0, len(segment_ids), record_size):
             await asyncio.sleep(min(busy_seconds, MAX_PRUNE_PAUSE_SECONDS))
             start_time = get_time()
-            batch = set(segment_ids[start : start + MAX_IDS_PER_PRUNE])
+            batch = set(segment_ids[start : start + record_size])
             if new_ids := sorted(batch - self._catalog.look_up(batch).prunes.keys()):
                 prune = Prune(pack_ids(new_ids), actor, reason, self._get_wall_time())
                 dot = await self._publish_records(Kind.PRUNE, [prune])

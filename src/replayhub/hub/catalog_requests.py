@@ -19,6 +19,8 @@ from replayhub.transport.messages.status import ListSegments, SegmentEntry, Segm
 from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, RecordsResponse
 from replayhub.transport.service import Principal
 
+BULK_PRUNE_RECORD_SIZE = 128  # An upload's commit can wait behind one record, and each ID rewrites about two pages.
+
 
 class CatalogRequests:
     def __init__(self, node: Node, author: RecordAuthor, sync: HubSync) -> None:
@@ -36,7 +38,7 @@ class CatalogRequests:
         return SegmentLookup(entries, list(lookup.prunes))
 
     async def handle_prune(self, principal: Principal, request: PruneSegments) -> Dot | None:
-        return await self._author.publish_prunes(request.ids, principal.name, request.reason)
+        return await self._author.publish_prunes(request.ids, principal.name, request.reason, BULK_PRUNE_RECORD_SIZE)
 
     async def handle_get_propagation(self, _principal: Principal, _request: GetPrunePropagation) -> Propagation:
         prune_heads, site_heads = self._catalog.get_heads(Kind.PRUNE), self._sync.site_heads
