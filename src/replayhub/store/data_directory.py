@@ -8,6 +8,7 @@ it too, which leaves its change time later than its modification time, or than t
 import contextlib
 import fcntl
 import io
+import math
 import os
 import shutil
 import struct
@@ -54,7 +55,7 @@ class DataDirectory:
         status = os.fstat(self._identity.fileno())
         self._fingerprint = (MARKER_VERSION, status.st_ino, status.st_ctime_ns)
         self._marker = self._open_file("marker")
-        self._is_marker_synced = False
+        self._marker_sync_time = -math.inf
 
     def _open_file(self, name: str) -> io.FileIO:
         return io.FileIO(os.open(self.path / name, os.O_RDWR | os.O_CREAT, 0o600), "r+")
@@ -93,15 +94,17 @@ class DataDirectory:
         """Declare the directory current. A stale node's first commit states that it is recovering, so that survives."""
         content = _MARKER.pack(*self._fingerprint, commit_count, time.clock_gettime(time.CLOCK_REALTIME))
         os.pwrite(self._marker.fileno(), content, 0)
-        if not self._is_marker_synced:  # Later counts need no sync: a count that is too low raises no false alarm.
+        # A lost count raises no false alarm, and neither does a lost time while the synced one is this recent.
+        if (now := time.monotonic()) - self._marker_sync_time > MAX_MARKER_WRITE_SECONDS / 2:
             os.fsync(self._marker.fileno())
-            sync_path(self.path)
-            self._is_marker_synced = True
+            if self._marker_sync_time == -math.inf:
+                sync_path(self.path)
+            self._marker_sync_time = now
 
     def mark_stale(self) -> None:
         self._marker.truncate(0)
         os.fsync(self._marker.fileno())
-        self._is_marker_synced = False
+        self._marker_sync_time = -math.inf
 
     def set_database_aside(self) -> Path:
         """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
