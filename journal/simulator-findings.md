@@ -6,6 +6,8 @@ black-box test are in `black-box-check.md`.
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 8264, 338 | **P2:** a replica counted as a copy, and would not have survived a power loss | A cached file was renamed into the store and then synced. The fsync failed, the hub crashed before it quarantined the file, and the next fsync succeeded without writing anything. | A cached file is promoted by copying it through the normal write path. |
+| 5306 | **R9:** a site received a gap without its prune; once in 100,000 seeds | A commit succeeded but reported an I/O error. In the few steps before the hub stopped, a sync response saw the new rows with the old vector. | Queries stay on the old snapshot unless the commit's callbacks run. |
+| 7101 | An internal error while a node was stopping | A request started a task in a group that had already failed. | It is refused as unavailable. |
 | 224 | **P1:** a segment was listed twice | A second add arrived while the row of the first was damaged, so it was not marked as a duplicate. | A damaged add counts as an add. |
 | 3193 | **P5:** pruned bytes stayed in a hub's cache | An eviction was cancelled during its rename, so the cache never indexed the file. | The cache indexes it in `finally`. |
 | 5197 | **P4:** a site never synced again | A damaged prune row made every merge fail, which marked every link down, and row repair used only links that were up. | Row repair tries all links. |
@@ -22,7 +24,8 @@ showed an old process fencing a new one, which is the more realistic case.
 
 **A fault in the oracle.** Seed 2314 reported an add with no copy. The oracle learned of a pushed record only when its
 request was answered, and the acknowledgement had travelled by another exchange first. It now reads the request on
-arrival. The check itself is unchanged.
+arrival. The check itself is unchanged. Likewise, seed 76926 reported the deletion of an unpruned replica: the hub had
+committed the prune and crashed before the oracle's callback. The oracle now also reads prunes from the disk at each start.
 
 **Mutants teach too.** The first R1 mutant, an origin derived from the hub's name, survived over 200 seeds: recovery
 fetches the hub's old records before it accepts uploads, so only a membership command during recovery reuses a dot. The

@@ -46,6 +46,18 @@ async def test_commit_is_invisible_until_its_callbacks_run(tmp_path):
 
 
 @run_async
+async def test_commit_that_reports_an_error_stays_invisible(tmp_path):
+    async def run_and_fail(function):
+        function()
+        raise apsw.IOError("fsync failed")
+
+    with contextlib.closing(Database(tmp_path / "catalog.db", run_and_fail)) as database:
+        results = await asyncio.gather(database.run(), database.set_value("key", 1), return_exceptions=True)
+        assert isinstance(results[0], apsw.IOError)
+        assert database.get_value("key", int) is None
+
+
+@run_async
 async def test_cancelled_write_returns_only_after_its_commit(tmp_path):
     async with open_database(tmp_path / "catalog.db") as database:
         write = asyncio.create_task(database.set_value("key", 1))

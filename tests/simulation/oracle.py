@@ -8,6 +8,11 @@ from replayhub.hub.capacity import compute_home_limits
 from replayhub.hub.placement import Placement
 from replayhub.transport.messages.sync import Sync, SyncResponse
 
+EFFECTIVE_PRUNES_SQL = """
+SELECT body FROM records JOIN streams ON number = position >> 32
+WHERE id & 3 = ? AND position & 0xffffffff <= effective_head
+"""
+
 
 class ViolationError(AssertionError):
     pass
@@ -75,6 +80,9 @@ class Oracle:
                 self._check_cap_prune(node, records[0])
             return await append(stream, records)
 
+        # A crash between a commit and its callbacks leaves a prune in effect that `record_prunes` never saw.
+        for (body,) in machine.query(EFFECTIVE_PRUNES_SQL, Kind.PRUNE):
+            self.pruned_ids.update(segment_id for segment_id in self.payloads if bytes.fromhex(segment_id) in body)
         machine.process.after_step = check_step
         node.catalog.prune_listeners.append(record_prunes)
         node.catalog.append = append_records

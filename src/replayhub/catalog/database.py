@@ -224,12 +224,15 @@ class Database(Reader):
             self._writer.execute("COMMIT")
             self._record_commit(commit_count)
 
-        # Queries stay on the previous snapshot until this task resumes and runs the callbacks.
+        # Queries stay on the previous snapshot until this task resumes and runs the callbacks. After an I/O error or a
+        # cancellation they stay there until the node has stopped: the commit may have succeeded without its callbacks.
         self._connection.execute("BEGIN; SELECT 1 FROM node_state LIMIT 1").fetchall()
         try:
             await self._run_blocking(commit)
-        finally:
+        except apsw.FullError:
             self._connection.execute("ROLLBACK")
+            raise
+        self._connection.execute("ROLLBACK")
         self.commit_count = commit_count
 
     def _record_wal_size(self, _connection: apsw.Connection, _name: str, page_count: int) -> int:

@@ -107,10 +107,12 @@ class Node(abc.ABC):
                     task.cancel()
 
     def start_task(self, work: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
-        if self._task_group is None:
+        task = None
+        with contextlib.suppress(RuntimeError):  # A group refuses new tasks once one of them has failed.
+            task = self._task_group.create_task(work) if self._task_group else None
+        if task is None:
             work.close()
             raise UnavailableError(f"{self.name} is stopping.")
-        task = self._task_group.create_task(work)
         self._tasks[task] = None
         task.add_done_callback(self._tasks.pop)
         return task
