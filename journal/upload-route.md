@@ -32,4 +32,34 @@ copies. An attempt now has a deadline that its progress extends (`node/progress.
 and at 4 Mbit/s a site saved nothing in 500 s. The simulated link, which had no syncs, had passed. A failed sync now
 counts only before the first throughput sample, and a hedge stops when an earlier attempt recovers. In a second run the
 upload had one stream after 70 s, with a third of its bytes retransmitted, and was unfinished when the run was stopped
-at 147 s. That case remains open.
+at 147 s.
+
+## Slow links
+
+**Method.** Six hubs, a router and a site in network namespaces of one busy machine, with the buffers of `deploy/sysctl/`.
+The router has `tc tbf rate 4mbit` in each direction and adds no other delay. The site has six 40 MB segments to
+prefetch. One run for each cell: seconds until all uploads are saved, where each needs 80 s in theory.
+
+| Uploads | MTU | Router queue | Congestion control | Before | After |
+|---|---|---|---|---|---|
+| 1 | 1,500 | 0.2 s | BBR | 210 | 85 |
+| 1 | 1,500 | 2 s | Reno | 100 | 100 |
+| 1 | 60,000 | 0.2 s | BBR | 81 | Not run |
+| 1 | 60,000 | 5 s | BBR | 166 | 97 |
+| 4 | 1,500 | 2 s | BBR | 350 | 339 |
+| 4 | 60,000 | 5 s | BBR | **Unfinished at 420**, 11 retries | 351, 1 retry |
+
+There were three causes.
+
+- **The inactivity timeout saw only writes to the socket.** Behind a long queue a send buffer held up to 16 MB, so an
+  upload that was progressing timed out, and its closed socket kept sending beside the retry. The timeout now allows for
+  buffered bytes at 50 kB/s, and `TCP_USER_TIMEOUT` detects a dead link. Alone, this gave 137 s in the fourth row, but
+  that is variation: only the last row had timeouts, and no change was tried alone there.
+- **Prefetch slowed the upload**, to about 0.11 MB/s in the first row, presumably by delaying its acknowledgements. It is
+  now suspended while an upload has run for more than 5 s. It closes its connections, because a hub would otherwise fill
+  the 16 MiB receive buffer, and later resumes at its offset. With the old timeout, the fourth row took 94 s.
+- **Failed syncs still started hedges** before the first throughput sample. With only the other two changes, the fifth
+  row had 12 streams and took 377 s. A failed sync now counts only after 5 s of silence, and if the next hub still answers.
+
+**Open.** Downloads for a pull are not suspended: beside one, the first row took 237 s and the fourth 97 s. The Reno run
+still started two needless hedges. Behind the 5 s queue the site had up to about 200 connections, probably from pings.
