@@ -82,19 +82,30 @@ Five results needed a stronger test:
 
 ## Separate machines
 
-At 86c1b3e: four hubs, two sites and one client machine with four agents; 40 MB segments; 205 faults in 12.5 minutes.
+At a6da0a8: four hubs, two sites and one client machine with four agents; 40 MB segments; 203 faults in 16 minutes.
 
 | Fault | Count |
 |---|---|
-| Power loss triggered by "saved": one hub / both holders / every node | 24 / 12 / 12 |
-| Power loss at a random time | 77 |
-| Partitions, 13 of them one-way | 36 |
-| Pauses | 42 |
+| Power loss triggered by "saved": one hub / both holders / every node | 16 / 6 / 8 |
+| Power loss at another time | 90 |
+| Partitions, 13 of them one-way | 37 |
+| Pauses | 44 |
 | Hub machines replaced by empty ones | 2 |
 
-There was no violation in 639 "saved" answers, 1,907 deliveries, 134 agent starts, 116 prune requests and 10,595
-listings. Pauses and partitions lasted 1 to 3 s, except one partition of 100 s.
+The checker found no violation in 693 "saved" answers, 2,049 deliveries, 178 agent starts, 126 prune requests and 13,515
+listings. Pauses and partitions lasted 1 to 3 s, except two partitions of about 100 s that isolated two hubs. After
+these two began, the first "saved" for a new segment took about 25 s and 13 s. Saves once stopped for 73 s (O2).
+
+An earlier run (86c1b3e, 205 faults) passed, but its history was not kept and its pruning could hide an unlisted segment.
 
 **Observation O1, explained.** Three times, a hub logged a missing replica directly after a power loss; no check failed
 and `verify` passed. A replica's row is committed before its file is named and deleted after it, and nothing is
 acknowledged in between. A power loss in either interval leaves a row without a file, on which no promise depends.
+
+**Observation O2, an outage.** While two hubs were isolated, the other two lost power. They restarted as recovering,
+which needs every member, and refused uploads until the partition ended. The injected power loss kills the processes and
+drops unsynced writes, but does not reboot the kernel. A node treats a marker whose change time survived without its
+content as a restored copy, unless that time precedes the boot. Up to this point, 75 of 79 logged restarts began a
+recovery. For the rest of the run, nodes were restarted 1 s later, in a time namespace that resets `CLOCK_BOOTTIME` as a
+reboot does. None of the 72 logged restarts then began a recovery, and saves resumed after each of five repetitions of
+the fault. A volume that loses unsynced writes without a reboot can still cause this outage.
