@@ -39,15 +39,9 @@ SCENARIOS = {
 )
 @click.option("--missed", "missed_count", type=click.IntRange(1, 4096), default=300, help="storm: missed segments.")
 @click.option("--segment-bytes", type=click.IntRange(min=1000), default=40_000_000, help="storm: the size of each.")
-@click.option(
-    "--network",
-    "network_directory",
-    type=click.Path(exists=True, file_okay=False, path_type=Path),
-    help=f"storm: a new network with {storm.CREDENTIAL_COUNT} sites on this host, whose hubs run on other hosts.",
-)
 def run_benchmark(scenario: str, duration_seconds: float, **options: object) -> None:
     """Run one scenario under TMPDIR. A wrong answer ends it with exit status 1."""
-    storm_options = [options.pop(name) for name in ("missed_count", "segment_bytes", "network_directory")]
+    storm_options = [options.pop(name) for name in ("missed_count", "segment_bytes")]
     try:
         SCENARIOS[scenario](Scale(**options), duration_seconds, *(storm_options if scenario == "storm" else ()))
     except VerificationError as error:

@@ -7,7 +7,6 @@ import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 import tomli_w
@@ -45,83 +44,85 @@ class Storm:
     duration_seconds: float
     missed_count: int
     segment_bytes: int
+    host_index: int = 0
+    host_count: int = 1  # Sites and clients are assigned to hosts in rotation.
 
     def __post_init__(self) -> None:
         self._hubs, self._sites = self.network.list_nodes("hub"), self.network.list_nodes("site")
         self._hub = self._hubs[0]
         self._channels = [create_site_channel(site, self._hub) for site in self._sites]
-        self._site_nodes = self._sites[:SITE_COUNT]
-        kit_paths = [site.directory / "agent.toml" for site in self._site_nodes]
-        self._agents = [(kit_paths[index % SITE_COUNT], f"agent-{index}") for index in range(AGENT_COUNT)]
+        self._host_slice = slice(self.host_index, None, self.host_count)
+        self._site_nodes = self._sites[:SITE_COUNT][self._host_slice]
+        self._agents = [
+            (site.directory / "agent.toml", f"agent-{index}")
+            for index in range(AGENT_COUNT)
+            if (site := self._sites[index % SITE_COUNT]) in self._site_nodes
+        ]
 
     def run_phases(self) -> None:
-        self._prepare_sites()
-        with ThreadPoolExecutor(4) as threads:
-            segment_ids = list(threads.map(self._upload_missed, range(self.missed_count)))
-        wait_until(lambda: not any(get_status(hub).repair_backlog_count for hub in self._hubs), "settled replicas")
+        self.prepare_sites()
+        segment_ids = self.upload_missed_segments()
         idle = probe_idle_uploads(self._sites[-1], self._hub, self.duration_seconds, UPLOAD_PAUSE_SECONDS)
-        reference_bytes = sum(self._run_clients(segment_ids, REFERENCE_SECONDS, REFERENCE_CLIENT_COUNT))
+        reference_bytes = sum(self.run_clients(segment_ids, REFERENCE_SECONDS, REFERENCE_CLIENT_COUNT))
         report_figure(f"{REFERENCE_CLIENT_COUNT} clients alone", reference_bytes / REFERENCE_SECONDS / 1e6, "MB/s")
-        for name, run_load in (("clients", self._run_clients), ("sites", self._run_agents)):
+        for name, run_load in (("clients", self.run_clients), ("sites", self.run_agents)):
             if name == "sites":
-                self._start_sites()
-            self._restart_hub()
+                self.start_sites()
+            self._hub.kill()
+            start_nodes([self._hub])
             with (
-                self._hold_slow_readers(segment_ids),
+                self.hold_slow_readers(segment_ids),
                 probe_uploads(self._sites[-1], self._hub, UPLOAD_PAUSE_SECONDS) as loaded,
             ):
                 rates = np.array(run_load(segment_ids, self.duration_seconds)) / self.duration_seconds
             report_figure(f"{len(rates)} {name}", rates.sum() / 1e6, "MB/s")
             report_figure("Jain fairness", rates.mean() ** 2 / (rates**2).mean() * 100, "%")
             report_slowdown(idle, loaded)
-            if self._hub.is_running:
-                report_figure("hub's peak resident memory", read_peak_megabytes(self._hub), "MB")
+            report_figure("hub's peak resident memory", read_peak_megabytes(self._hub), "MB")
         self._hub.create_channel().call(PruneSegments(segment_ids, "end of the benchmark"))
 
-    def _prepare_sites(self) -> None:
+    def prepare_sites(self) -> None:
         """Leave the sites stopped, with agents that have learned everything so far."""
         for site in self._site_nodes:
             overrides = {"preferred_hub": self._hub.name, "prefetch_tasks": [storm_load.TASK]}
             overrides["cache_size"] = f"{12 * self.segment_bytes}B"
             site.config_path.write_text(tomli_w.dumps(tomllib.loads(site.config_path.read_text()) | overrides))
-        self._start_sites()
+        self.start_sites()
         for kit_path, name in self._agents:
             replayhub.Agent(name, kit_path, start="now").close()
         for site in self._site_nodes:
             site.kill()
 
-    def _start_sites(self) -> None:
+    def start_sites(self) -> None:
         start_nodes(self._site_nodes)
         count = get_status(self._hub).segment_count
         wait_until(lambda: all(get_status(site).segment_count == count for site in self._site_nodes), "mirrors", 0.2)
+
+    def upload_missed_segments(self) -> list[str]:
+        with ThreadPoolExecutor(4) as threads:
+            segment_ids = list(threads.map(self._upload_missed, range(self.missed_count)))
+        wait_until(lambda: not any(get_status(hub).repair_backlog_count for hub in self._hubs), "settled replicas")
+        return segment_ids
 
     def _upload_missed(self, _index: int) -> str:
         payload = np.random.default_rng().integers(256, size=self.segment_bytes, dtype="u1")
         return save_segment(self._channels[-1], encode_segment({"payload": payload}, storm_load.TASK))
 
-    def _restart_hub(self) -> None:
-        if self._hub.is_running:
-            self._hub.kill()
-            self._hub.start()
-        else:
-            input(f"Restart {self._hub.name}, then press Enter.\n")
-        wait_until(lambda: get_status(self._hub).state == "ready", "a restarted hub")
-
     @contextlib.contextmanager
-    def _hold_slow_readers(self, segment_ids: list[str]) -> Iterator[None]:
-        end_time, channels = time.time() + self.duration_seconds + 2, self._channels[AGENT_COUNT:-1]
+    def hold_slow_readers(self, segment_ids: list[str]) -> Iterator[None]:
+        end_time, channels = time.time() + self.duration_seconds + 2, self._channels[AGENT_COUNT:-1][self._host_slice]
         futures = [self.pool.submit(storm_load.read_slowly, channel, segment_ids, end_time) for channel in channels]
         time.sleep(0.5)  # They connect first.
         yield
         for future in futures:
             future.result()
 
-    def _run_clients(self, segment_ids: list[str], seconds: float, client_count: int = AGENT_COUNT) -> list[int]:
-        end_time, channels = time.time() + seconds, self._channels[:client_count]
+    def run_clients(self, segment_ids: list[str], seconds: float, client_count: int = AGENT_COUNT) -> list[int]:
+        end_time, channels = time.time() + seconds, self._channels[:client_count][self._host_slice]
         futures = [self.pool.submit(storm_load.download_directly, item, segment_ids, end_time) for item in channels]
         return [future.result() for future in futures]
 
-    def _run_agents(self, segment_ids: list[str], seconds: float) -> list[int]:
+    def run_agents(self, segment_ids: list[str], seconds: float) -> list[int]:
         initial, end_time = self._count_downloaded_bytes(), time.time() + seconds
         futures = [
             self.pool.submit(storm_load.pull_through_site, *item, segment_ids, end_time) for item in self._agents
@@ -137,14 +138,13 @@ class Storm:
             return np.array([status.downloaded_bytes for status in threads.map(get_status, self._site_nodes)])
 
 
-def run_scenario(
-    scale: Scale, duration_seconds: float, missed_count: int, segment_bytes: int, network_directory: Path | None
-) -> None:
-    with ProcessPoolExecutor(CREDENTIAL_COUNT, multiprocessing.get_context("fork")) as pool:
-        pool.submit(time.time).result()  # Forks every worker now, so that none inherits a node's pipe.
-        with (
-            ScaleNetwork(network_directory) if network_directory else create_network(scale, CREDENTIAL_COUNT) as network
-        ):
-            if network_directory is None:
-                start_nodes(network.list_nodes("hub"))
-            Storm(network, pool, duration_seconds, missed_count, segment_bytes).run_phases()
+def create_pool() -> ProcessPoolExecutor:
+    pool = ProcessPoolExecutor(CREDENTIAL_COUNT, multiprocessing.get_context("fork"))
+    pool.submit(time.time).result()  # Forks every worker now, so that none inherits a node's pipe.
+    return pool
+
+
+def run_scenario(scale: Scale, duration_seconds: float, missed_count: int, segment_bytes: int) -> None:
+    with create_pool() as pool, create_network(scale, CREDENTIAL_COUNT) as network:
+        start_nodes(network.list_nodes("hub"))
+        Storm(network, pool, duration_seconds, missed_count, segment_bytes).run_phases()

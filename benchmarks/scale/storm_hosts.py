@@ -1,0 +1,134 @@
+"""The restart storm on separate machines. Hosts do not communicate: each follows one schedule from `--start-time`."""
+
+import shutil
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import click
+
+from benchmarks.rounds.records import RunClock
+from benchmarks.scale import storm, storm_load
+from benchmarks.scale.network import (
+    ScaleNetwork,
+    get_status,
+    read_peak_megabytes,
+    report_figure,
+    require,
+    start_nodes,
+    wait_until,
+)
+from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown
+from replayhub.client.listing import iterate_segments
+from replayhub.deployment.config import NodeDirectory
+from replayhub.store.data_directory import initialize_data_directory
+from replayhub.transport.messages.status import ListSegments
+
+
+class Schedule(NamedTuple):
+    """The start of each step, in seconds since `--start-time`."""
+
+    upload_time: float
+    idle_time: float
+    reference_time: float
+    clients_time: float
+    sites_time: float
+    end_time: float
+
+
+class StormHost:
+    def __init__(self, load: storm.Storm, clock: RunClock, upload_seconds: float, pause_seconds: float) -> None:
+        self._load, self._clock, self._pause_seconds = load, clock, pause_seconds
+        self._hub = load.network.list_nodes("hub")[0]
+        idle_time, period_seconds = pause_seconds + upload_seconds, load.duration_seconds + pause_seconds
+        self._schedule = Schedule(pause_seconds, *(idle_time + index * period_seconds for index in range(5)))
+        self._restart_times = {"clients": self._schedule.clients_time, "sites": self._schedule.sites_time}
+
+    def run_hubs(self) -> None:
+        start_nodes(self._load.network.list_nodes("hub")[self._load.host_index :: self._load.host_count])
+        for phase, restart_time in self._restart_times.items() if self._hub.is_running else ():
+            self._wait_for_step(restart_time)
+            self._hub.kill()
+            start_nodes([self._hub])
+            time.sleep(self._load.duration_seconds)
+            report_figure(f"{phase}, hub's peak resident memory", read_peak_megabytes(self._hub), "MB")
+        self._clock.sleep_until(self._schedule.end_time)
+
+    def run_uploads(self) -> None:
+        site, seconds = self._load.network.list_nodes("site")[-1], self._load.duration_seconds
+        self._wait_for_step(self._schedule.upload_time)
+        self._load.upload_missed_segments()
+        self._wait_for_step(self._schedule.idle_time)
+        idle = probe_idle_uploads(site, self._hub, seconds, storm.UPLOAD_PAUSE_SECONDS)
+        for phase in self._restart_times:
+            self._wait_for_restart(phase)
+            with probe_uploads(site, self._hub, storm.UPLOAD_PAUSE_SECONDS) as loaded:
+                time.sleep(seconds)
+            click.echo(f"{phase}:")
+            report_slowdown(idle, loaded)
+
+    def run_downloads(self) -> None:
+        load, seconds = self._load, self._load.duration_seconds
+        load.prepare_sites()
+        self._wait_for_step(self._schedule.upload_time)
+        self._wait_for_step(self._schedule.reference_time)
+        entries = iterate_segments(self._hub.create_channel().call, ListSegments())
+        segment_ids = [entry.id for entry in entries if entry.task == storm_load.TASK]
+        require(len(segment_ids) == load.missed_count, "a listing of every missed segment")
+        self._report_rates("reference", load.run_clients(segment_ids, seconds, storm.REFERENCE_CLIENT_COUNT))
+        for phase, run_load in (("clients", load.run_clients), ("sites", load.run_agents)):
+            if phase == "sites":
+                self._clock.sleep_until(self._schedule.sites_time - self._pause_seconds / 2)
+                load.start_sites()
+            self._wait_for_restart(phase)
+            with load.hold_slow_readers(segment_ids):
+                self._report_rates(phase, run_load(segment_ids, seconds))
+
+    def _report_rates(self, phase: str, byte_counts: list[int]) -> None:
+        rates = (f"{byte_count / self._load.duration_seconds / 1e6:.3f}" for byte_count in byte_counts)
+        click.echo(f"{phase}, MB/s of each: {' '.join(rates)}")
+
+    def _wait_for_step(self, step_time: float) -> None:
+        require(self._clock.get_time() < step_time, f"to be ready at {step_time:g} s (raise --pause or --upload)")
+        self._clock.sleep_until(step_time)
+
+    def _wait_for_restart(self, phase: str) -> None:
+        self._wait_for_step(self._restart_times[phase] + 0.5)  # The margin exceeds the clock skew between hosts.
+        wait_until(lambda: get_status(self._hub).state == "ready", "a restarted hub")
+
+
+ROLES = {"hubs": StormHost.run_hubs, "uploads": StormHost.run_uploads, "downloads": StormHost.run_downloads}
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("role", type=click.Choice(list(ROLES)))
+@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.option("--data", "data_directory", type=click.Path(path_type=Path), required=True, help="A new directory.")
+@click.option("--start-time", type=float, required=True, help="Unix time, the same on every host.")
+@click.option("--host-index", default=0, help="This host's index among the hosts with its role.")
+@click.option("--host-count", default=1, help="Hosts with this role. Exactly one runs the uploads.")
+@click.option("--missed", "missed_count", default=300, help="Missed segments.")
+@click.option("--segment-bytes", default=40_000_000, help="The size of each.")
+@click.option("--upload", "upload_seconds", default=200.0, help="Seconds allowed for uploading them.")
+@click.option("--duration", "duration_seconds", default=60.0, help="Seconds of each phase.")
+@click.option("--pause", "pause_seconds", default=40.0, help="Seconds between phases.")
+def run_host(
+    role: str,
+    directory: Path,
+    data_directory: Path,
+    start_time: float,
+    upload_seconds: float,
+    pause_seconds: float,
+    **options: float,
+) -> None:
+    """Run one host's ROLE. DIRECTORY is a new network from `replayhub init`, with 171 sites on loopback ports."""
+    shutil.copytree(directory, data_directory, ignore=shutil.ignore_patterns("data"))
+    with storm.create_pool() as pool, ScaleNetwork(data_directory) as network:
+        for node in network.nodes.values():  # A node would treat a copied data directory as a restored disk.
+            initialize_data_directory(NodeDirectory(node.directory).data_path)
+        load = storm.Storm(network, pool, **options)
+        ROLES[role](StormHost(load, RunClock(start_time), upload_seconds, pause_seconds))
+
+
+if __name__ == "__main__":
+    run_host()
