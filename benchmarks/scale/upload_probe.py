@@ -85,6 +85,7 @@ def report_slowdown(idle: Latencies, loaded: Latencies) -> None:
     """The first upload of each phase opens connections, and is left out."""
     for name in UPLOAD_SIZES:
         phases = idle[name][1:], loaded[name][1:]
+        require(all(phases), "at least two uploads in each phase (raise --duration)")
         before, during = (np.percentile(samples, [50, 99], method="inverted_cdf") * 1e3 for samples in phases)
         print(
             f"{name} upload p50/p99: idle {before[0]:.1f}/{before[1]:.1f} ms (n={len(phases[0])}), "
