@@ -108,4 +108,6 @@ drops unsynced writes, but does not reboot the kernel. A node treats a marker wh
 content as a restored copy, unless that time precedes the boot. Up to this point, 75 of 79 logged restarts began a
 recovery. For the rest of the run, nodes were restarted 1 s later, in a time namespace that resets `CLOCK_BOOTTIME` as a
 reboot does. None of the 72 logged restarts then began a recovery, and saves resumed after each of five repetitions of
-the fault. A volume that loses unsynced writes without a reboot can still cause this outage.
+the fault. That changed the test, so the node was fixed too: it now syncs the marker every 0.5 s while it commits. With
+the original injection, none of 24 restarts began a recovery (three nodes on one machine, small segments). The whole
+203-fault run has not been repeated since.
