@@ -94,7 +94,7 @@ class SimulatedAgent:
 
     async def _read_segment(self, delivery):
         inode = self.site.disk.cache.names.get(delivery.path)
-        if inode and inode.modified_ns == delivery.modified_ns:
+        if inode and inode.changed_ns == delivery.changed_ns:
             return inode.data
         async with self._channel.get_segment(delivery.segment.id) as download:
             return b"".join([chunk async for chunk in download.chunks])

@@ -16,7 +16,7 @@ class Inode:
     data: bytes = b""
     is_synced: bool = False
     has_failed_sync: bool = False  # As on Linux, later fsyncs then succeed without writing the lost pages.
-    modified_ns: int = field(default_factory=lambda: next(_modification_times))
+    changed_ns: int = field(default_factory=lambda: next(_modification_times))
 
 
 @dataclass
@@ -99,7 +99,7 @@ class SimulatedVolume:
 
     def get_status(self, segment_id):
         inode = self.directory.names.get(segment_id)
-        return inode and FileStatus(len(inode.data), inode.modified_ns)
+        return inode and FileStatus(len(inode.data), inode.changed_ns)
 
     def get_path(self, segment_id):
         return segment_id

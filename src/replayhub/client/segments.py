@@ -55,7 +55,7 @@ def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: 
         # The file is absent on another host, and after its eviction or prune.
         with contextlib.suppress(OSError), io.FileIO(delivery.path) as file:
             status = os.fstat(file.fileno())
-            if (status.st_size, status.st_ctime_ns) == (entry.size, delivery.modified_ns):
+            if (status.st_size, status.st_ctime_ns) == (entry.size, delivery.changed_ns):
                 is_mapped = entry.size >= MIN_MAPPED_BYTES
                 data = _map_file(file, entry.size) if is_mapped else memoryview(file.readall())
                 # R7: the site verified the pages in memory. What is read back from the disk may differ from them.

@@ -74,7 +74,7 @@ class SegmentCache:
     def get_verified_time(self, segment_id: str) -> int | None:
         """Return the change time, in nanoseconds, with which the file is trusted."""
         entry = self._entries.get(segment_id)
-        return entry.status.modified_ns if entry and entry.trusted_until > get_time() else None
+        return entry.status.changed_ns if entry and entry.trusted_until > get_time() else None
 
     async def verify_entry(self, segment_id: str) -> bool:
         """Hash a cached file, and discard it if it is damaged. Return whether it is now ready."""

@@ -15,7 +15,7 @@ QUARANTINE = "quarantine"
 
 class FileStatus(NamedTuple):
     size: int
-    modified_ns: int
+    changed_ns: int
 
 
 class ReadableFile(Protocol):

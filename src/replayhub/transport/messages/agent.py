@@ -54,7 +54,7 @@ class Delivery(msgspec.Struct, gc=False):
     segment: SegmentEntry
     redelivered: bool
     path: str  # On the site's host. The file may be evicted at any time; `GET /v1/segments/{id}` always applies.
-    modified_ns: int | None  # The change time (st_ctime) that the file had when the site verified it.
+    changed_ns: int | None  # The change time (st_ctime) that the file had when the site verified it.
 
 
 class PullBatch(msgspec.Struct):
