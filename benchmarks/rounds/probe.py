@@ -31,12 +31,17 @@ class ProbeServer(socketserver.ThreadingTCPServer):
     daemon_threads = True
 
 
+def get_listen_address(host: str, port: int) -> tuple[str, int]:
+    return host if host.startswith("127.") else "0.0.0.0", port
+
+
 @contextlib.contextmanager
-def serve_probes(host: str, port: int) -> Iterator[None]:
-    with ProbeServer((host if host.startswith("127.") else "0.0.0.0", port), DiscardHandler) as server:
+def serve_probes(host: str, port: int, handler: type = DiscardHandler) -> Iterator[int]:
+    """Yield the bound port, which differs from `port` only if that is 0."""
+    with ProbeServer(get_listen_address(host, port), handler) as server:
         threading.Thread(target=server.serve_forever).start()
         try:
-            yield
+            yield server.server_address[1]
         finally:
             server.shutdown()
 

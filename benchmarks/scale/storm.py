@@ -12,6 +12,7 @@ import numpy as np
 import tomli_w
 
 import replayhub
+from benchmarks.rounds.probe import LOOPBACK_HOST, serve_probes
 from benchmarks.scale import storm_load
 from benchmarks.scale.network import (
     Scale,
@@ -24,6 +25,7 @@ from benchmarks.scale.network import (
     start_nodes,
     wait_until,
 )
+from benchmarks.scale.storm_reference import EndlessStreamHandler, receive_stream
 from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown, save_segment
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.admin import PruneSegments
@@ -31,8 +33,8 @@ from replayhub.transport.messages.admin import PruneSegments
 AGENT_COUNT = 150
 SITE_COUNT = 40
 SLOW_CLIENT_COUNT = 20
-REFERENCE_CLIENT_COUNT = 24
-REFERENCE_SECONDS = 10.0
+REFERENCE_STREAM_COUNT = 40
+REFERENCE_SECONDS = 15.0
 CREDENTIAL_COUNT = AGENT_COUNT + SLOW_CLIENT_COUNT + 1
 UPLOAD_PAUSE_SECONDS = 0.5  # With the probe's two sizes, about the upload rate of the whole network at this one hub.
 
@@ -63,8 +65,9 @@ class Storm:
         self.prepare_sites()
         segment_ids = self.upload_missed_segments()
         idle = probe_idle_uploads(self._sites[-1], self._hub, self.duration_seconds, UPLOAD_PAUSE_SECONDS)
-        reference_bytes = sum(self.run_clients(segment_ids, REFERENCE_SECONDS, REFERENCE_CLIENT_COUNT))
-        report_figure(f"{REFERENCE_CLIENT_COUNT} clients alone", reference_bytes / REFERENCE_SECONDS / 1e6, "MB/s")
+        with serve_probes(LOOPBACK_HOST, 0, EndlessStreamHandler) as port:
+            reference_rate = sum(self.run_plain_streams((LOOPBACK_HOST, port))) / REFERENCE_SECONDS
+        report_figure(f"{REFERENCE_STREAM_COUNT} plain TCP streams", reference_rate / 1e6, "MB/s")
         for name, run_load in (("clients", self.run_clients), ("sites", self.run_agents)):
             if name == "sites":
                 self.start_sites()
@@ -117,8 +120,13 @@ class Storm:
         for future in futures:
             future.result()
 
-    def run_clients(self, segment_ids: list[str], seconds: float, client_count: int = AGENT_COUNT) -> list[int]:
-        end_time, channels = time.time() + seconds, self._channels[:client_count][self._host_slice]
+    def run_plain_streams(self, address: tuple[str, int]) -> list[int]:
+        end_time, indices = time.time() + REFERENCE_SECONDS, range(REFERENCE_STREAM_COUNT)[self._host_slice]
+        futures = [self.pool.submit(receive_stream, address, end_time) for _ in indices]
+        return [future.result() for future in futures]
+
+    def run_clients(self, segment_ids: list[str], seconds: float) -> list[int]:
+        end_time, channels = time.time() + seconds, self._channels[:AGENT_COUNT][self._host_slice]
         futures = [self.pool.submit(storm_load.download_directly, item, segment_ids, end_time) for item in channels]
         return [future.result() for future in futures]
 

@@ -2,11 +2,13 @@
 
 import shutil
 import time
+import urllib.parse
 from pathlib import Path
 from typing import NamedTuple
 
 import click
 
+from benchmarks.rounds.probe import serve_probes
 from benchmarks.rounds.records import RunClock
 from benchmarks.scale import storm, storm_load
 from benchmarks.scale.network import (
@@ -18,11 +20,14 @@ from benchmarks.scale.network import (
     start_nodes,
     wait_until,
 )
+from benchmarks.scale.storm_reference import EndlessStreamHandler
 from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown
 from replayhub.client.listing import iterate_segments
 from replayhub.deployment.config import NodeDirectory
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.transport.messages.status import ListSegments
+
+REFERENCE_PORT = 7399
 
 
 class Schedule(NamedTuple):
@@ -41,18 +46,27 @@ class StormHost:
         self._load, self._clock, self._pause_seconds = load, clock, pause_seconds
         self._hub = load.network.list_nodes("hub")[0]
         idle_time, period_seconds = pause_seconds + upload_seconds, load.duration_seconds + pause_seconds
-        self._schedule = Schedule(pause_seconds, *(idle_time + index * period_seconds for index in range(5)))
+        clients_time = idle_time + period_seconds + storm.REFERENCE_SECONDS + pause_seconds
+        storm_times = (clients_time + index * period_seconds for index in range(3))
+        self._schedule = Schedule(pause_seconds, idle_time, idle_time + period_seconds, *storm_times)
+        self._reference_address = urllib.parse.urlsplit(self._hub.create_channel().url).hostname, REFERENCE_PORT
         self._restart_times = {"clients": self._schedule.clients_time, "sites": self._schedule.sites_time}
 
     def run_hubs(self) -> None:
         start_nodes(self._load.network.list_nodes("hub")[self._load.host_index :: self._load.host_count])
-        for phase, restart_time in self._restart_times.items() if self._hub.is_running else ():
+        if self._hub.is_running:
+            self._run_restarted_hub()
+        self._clock.sleep_until(self._schedule.end_time)
+
+    def _run_restarted_hub(self) -> None:
+        with serve_probes(*self._reference_address, EndlessStreamHandler):
+            self._clock.sleep_until(self._schedule.reference_time + storm.REFERENCE_SECONDS)
+        for phase, restart_time in self._restart_times.items():
             self._wait_for_step(restart_time)
             self._hub.kill()
             start_nodes([self._hub])
             time.sleep(self._load.duration_seconds)
             report_figure(f"{phase}, hub's peak resident memory", read_peak_megabytes(self._hub), "MB")
-        self._clock.sleep_until(self._schedule.end_time)
 
     def run_uploads(self) -> None:
         site, seconds = self._load.network.list_nodes("site")[-1], self._load.duration_seconds
@@ -75,17 +89,17 @@ class StormHost:
         entries = iterate_segments(self._hub.create_channel().call, ListSegments())
         segment_ids = [entry.id for entry in entries if entry.task == storm_load.TASK]
         require(len(segment_ids) == load.missed_count, "a listing of every missed segment")
-        self._report_rates("reference", load.run_clients(segment_ids, seconds, storm.REFERENCE_CLIENT_COUNT))
+        self._report_rates("reference", load.run_plain_streams(self._reference_address), storm.REFERENCE_SECONDS)
         for phase, run_load in (("clients", load.run_clients), ("sites", load.run_agents)):
             if phase == "sites":
                 self._clock.sleep_until(self._schedule.sites_time - self._pause_seconds / 2)
                 load.start_sites()
             self._wait_for_restart(phase)
             with load.hold_slow_readers(segment_ids):
-                self._report_rates(phase, run_load(segment_ids, seconds))
+                self._report_rates(phase, run_load(segment_ids, seconds), seconds)
 
-    def _report_rates(self, phase: str, byte_counts: list[int]) -> None:
-        rates = (f"{byte_count / self._load.duration_seconds / 1e6:.3f}" for byte_count in byte_counts)
+    def _report_rates(self, phase: str, byte_counts: list[int], seconds: float) -> None:
+        rates = (f"{byte_count / seconds / 1e6:.3f}" for byte_count in byte_counts)
         click.echo(f"{phase}, MB/s of each: {' '.join(rates)}")
 
     def _wait_for_step(self, step_time: float) -> None:
