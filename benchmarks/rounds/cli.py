@@ -134,14 +134,14 @@ def prepare_run(plan_directory: Path, hub_hosts: str, site_hosts: str, base_port
     """Write the inventory, credentials and schedule of one run to PLAN_DIRECTORY, to be copied to every host."""
     plan = create_plan(Workload(**options), hub_hosts.split(","), site_hosts.split(","), base_port)
     write_plan(plan, plan_directory)
-    click.echo(f"Run {plan.run_id}: {len(plan.rounds)} rounds, {plan.workload.total_seconds:g} s from --start-time.")
+    click.echo(f"Run {plan.run_id}: {len(plan.rounds)} rounds, {plan.workload.total_seconds:g} s.")
 
 
 @main.command("host")
 @click.argument("plan_directory", type=PATH)
 @click.option("--name", "host", required=True, help="This host, as it was given to `prepare`.")
 @click.option("--data", "data_directory", type=PATH, required=True, help="New directory for the nodes' data.")
-@click.option("--start-time", type=float, required=True, help="Unix time, the same on every host.")
+@click.option("--start-time", type=float, default=0.0, help="Earliest Unix time. The run also waits for all hosts.")
 @click.option("--output", "output_directory", type=PATH, required=True, help="Directory for the records file.")
 def run_on_host(
     plan_directory: Path, host: str, data_directory: Path, start_time: float, output_directory: Path

@@ -2,21 +2,17 @@
 
 import contextlib
 import multiprocessing
-import time
 from collections.abc import Callable, Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import NamedTuple
 
-import click
-
+from benchmarks.rounds.barrier import agree_on_start_time
 from benchmarks.rounds.load import observe_listing, run_agent
 from benchmarks.rounds.probe import send_probes, serve_probes
 from benchmarks.rounds.records import Records, RecordsFile, RunClock
 from benchmarks.rounds.schedule import Plan
 from benchmarks.rounds.system import Client, load_system
-
-FIRST_PAYLOAD_SECONDS = 1.0
 
 
 class Worker(NamedTuple):
@@ -56,20 +52,18 @@ def start_worker(worker: Worker, plan: Plan, data_directory: Path) -> Iterator[C
 
 
 def run_host(
-    plan: Plan, host: str, plan_directory: Path, data_directory: Path, start_unix_time: float | None
+    plan: Plan, host: str, plan_directory: Path, data_directory: Path, earliest_unix_time: float | None
 ) -> RecordsFile:
-    """Run the schedule from `start_unix_time`, or as soon as this host is ready if that is None."""
+    """Run the schedule once every host is ready, and not before `earliest_unix_time`."""
     has_hub = any(hub.host == host for hub in plan.hubs)
     with contextlib.ExitStack() as stack:
-        if has_hub:
-            stack.enter_context(serve_probes(host, plan.probe_port))
         records = stack.enter_context(load_system(plan).run_nodes(host, plan_directory, data_directory))
         pipes = [stack.enter_context(start_worker(worker, plan, data_directory)) for worker in list_workers(plan, host)]
         for pipe in pipes:
             pipe.recv()
-        clock = RunClock(time.time() + FIRST_PAYLOAD_SECONDS if start_unix_time is None else start_unix_time)
-        if (delay := clock.get_time()) > 0:
-            raise click.ClickException(f"{host} was ready {delay:.1f} s after --start-time. Choose a later time.")
+        clock = RunClock(agree_on_start_time(plan, host, earliest_unix_time or 0.0))
+        if has_hub:
+            stack.enter_context(serve_probes(host, plan.probe_port))
         for pipe in pipes:
             pipe.send(clock)
         records.merge_from(send_probes(plan, host, clock))

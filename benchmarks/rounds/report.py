@@ -26,7 +26,7 @@ def group_runs(files: Sequence[RecordsFile]) -> list[Run]:
                 f"Run {file.plan.run_id} has two records files of {file.host}. Use a new plan for each run."
             )
     if len({(file.plan.run_id, file.start_unix_time) for file in files}) > len(files_by_run):
-        raise click.ClickException("The hosts of one run used different values of --start-time. Repeat the run.")
+        raise click.ClickException("The hosts of one run have different start times. Use a new plan for each run.")
     return [Run(list(files_by_host.values())) for files_by_host in files_by_run.values()]
 
 

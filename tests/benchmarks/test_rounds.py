@@ -1,8 +1,10 @@
 import math
 import subprocess
 import sys
+import time
 import zlib
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import click
@@ -10,11 +12,13 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.rounds.analysis import Run, compute_percentile
+from benchmarks.rounds.barrier import agree_on_start_time
 from benchmarks.rounds.cli import WORKLOAD_OPTIONS, create_plan, write_plan
 from benchmarks.rounds.load import create_payload
 from benchmarks.rounds.records import Delivery, Records, RecordsFile, RoundRecord
 from benchmarks.rounds.report import print_report
 from benchmarks.rounds.schedule import Round, Workload, create_rounds
+from replayhub.deployment.local_network import reserve_ports
 
 
 def create_workload(**overrides):
@@ -117,7 +121,7 @@ def test_report_pools_runs(file, capsys):
 def test_report_rejects_inconsistent_files(file):
     for other_file, message in [
         (replace(file), "two records files"),
-        (replace(file, host="127.0.0.2", start_unix_time=1), "--start-time"),
+        (replace(file, host="127.0.0.2", start_unix_time=1), "different start times"),
         (replace(file, plan=replace(file.plan, workload=create_workload())), "different workloads"),
     ]:
         with pytest.raises(click.ClickException, match=message):
@@ -128,6 +132,19 @@ def test_plan_directory_has_no_data_directories(file, tmp_path):
     write_plan(file.plan, tmp_path)
     assert len(list(tmp_path.rglob("node.json"))) == 4
     assert not list(tmp_path.rglob("data"))
+
+
+@pytest.mark.parametrize("late_host", ["127.0.0.1", "127.0.0.3"])
+def test_late_host_delays_the_start_on_every_host(late_host):
+    base_port, reservation = reserve_ports()
+    plan = create_plan(create_workload(), ["127.0.0.1"], ["127.0.0.2", "127.0.0.3"], base_port)
+    with reservation, ThreadPoolExecutor() as executor:
+        futures = [executor.submit(agree_on_start_time, plan, host, 0.0) for host in plan.hosts - {late_host}]
+        assert not wait(futures, timeout=0.3).done
+        ready_time = time.time()
+        start_time = agree_on_start_time(plan, late_host, 0.0)
+    assert start_time > ready_time
+    assert [future.result() for future in futures] == [start_time] * 2
 
 
 def test_local_run_verifies_every_delivery_and_keeps_its_records(tmp_path):
