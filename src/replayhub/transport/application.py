@@ -26,6 +26,7 @@ from replayhub.errors import (
 from replayhub.names import validate_segment_id
 from replayhub.store.volume import Chunk
 from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, decode_body
+from replayhub.transport.connection_limits import ConnectionLimiter
 from replayhub.transport.messages.base import (
     JSON_TYPE,
     MSGPACK_TYPE,
@@ -156,6 +157,7 @@ class Metrics(Protocol):
 
 class Application:
     def __init__(self, service: Service, metrics: Metrics) -> None:
+        self.connections = ConnectionLimiter()
         self._metrics = metrics
         self._limiter = RequestLimiter()
         self._service = service
@@ -204,6 +206,7 @@ class Application:
     async def _answer_request(self, scope: Scope, protocol: Any) -> None:
         exchange = Exchange(scope, protocol)
         try:
+            self._identify_connection(exchange)
             await self._dispatch(exchange)
         except ReplayHubError as error:
             exchange.send_error(error)
@@ -215,6 +218,13 @@ class Application:
         finally:
             self._metrics.record_exchange(exchange)
         await exchange.discard_body()
+
+    def _identify_connection(self, exchange: Exchange) -> None:
+        if self.connections.is_anonymous(address := exchange.scope.client):
+            client_name = None
+            with contextlib.suppress(ReplayHubError):
+                client_name = self._service.authenticate(exchange.get_token()).name
+            self.connections.record_request(address, client_name)
 
     async def _dispatch(self, exchange: Exchange) -> None:
         method, path = exchange.scope.method, exchange.scope.path

@@ -17,6 +17,7 @@ from granian.constants import HTTPModes, SSLProtocols
 from granian.http import HTTP1Settings
 from granian.server.embed.asyncio import Server
 
+from replayhub.concurrency import cancel_tasks
 from replayhub.config_files import read_text
 from replayhub.errors import ConfigurationError
 from replayhub.transport.application import Application
@@ -46,10 +47,12 @@ class Endpoint:
     async def serve(self, application: Application, thread_count: int) -> AsyncIterator[None]:
         """Serve until the context exits. Then give the transfers in progress time to finish."""
         self._start_servers([application] * thread_count)
+        limiter_task = asyncio.create_task(application.connections.enforce_limits(self._port))
         try:
             yield
             await application.drain_transfers(DRAIN_TIMEOUT_SECONDS)
         finally:
+            await cancel_tasks([limiter_task])
             await self._stop_servers(list(self._servers))
             await application.cancel_requests()
 
