@@ -97,6 +97,8 @@ class SimulatedVolume:
         inode = self.directory.names.get(segment_id)
         return inode and SimulatedFile(self, inode)
 
+    open_uncached = open_file
+
     def get_status(self, segment_id):
         inode = self.directory.names.get(segment_id)
         return inode and FileStatus(len(inode.data), inode.changed_ns)

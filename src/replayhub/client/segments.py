@@ -56,12 +56,8 @@ def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: 
         with contextlib.suppress(OSError), io.FileIO(delivery.path) as file:
             status = os.fstat(file.fileno())
             if (status.st_size, status.st_ctime_ns) == (entry.size, delivery.changed_ns):
-                is_mapped = entry.size >= MIN_MAPPED_BYTES
-                data = _map_file(file, entry.size) if is_mapped else memoryview(file.readall())
-                # R7: the site verified the pages in memory. What is read back from the disk may differ from them.
-                # Unless the caller owns the file, Linux reports every page as cached.
-                is_owner = status.st_uid == os.geteuid()
-                if (is_mapped and is_owner and _is_in_page_cache(data)) or compute_segment_id([data]) == entry.id:
+                data, is_trusted = _open_local_file(file, status, is_read_back=delivery.is_read_back)
+                if is_trusted or compute_segment_id([data]) == entry.id:
                     return data
     return download_segment(channel, entry.id, timeout_seconds)
 
@@ -79,6 +75,19 @@ def download_segment(channel: BlockingChannel, segment_id: str, timeout_seconds:
         channel.call(ReportCorruption(segment_id))
         raise UnavailableError(f"The site sent damaged bytes for segment {segment_id}: {error}") from error
     return memoryview(data)
+
+
+def _open_local_file(file: io.FileIO, status: os.stat_result, *, is_read_back: bool) -> tuple[memoryview, bool]:
+    """Return the bytes of `file`, and whether the site has verified them where they now are (R7)."""
+    if status.st_size < MIN_MAPPED_BYTES:
+        return memoryview(file.readall()), False
+    data = _map_file(file, status.st_size)
+    if is_read_back:
+        # A page fault on the header of an evicted file would read megabytes around it.
+        os.posix_fadvise(file.fileno(), 0, mmap.PAGESIZE, os.POSIX_FADV_WILLNEED)
+        return data, True
+    # Unless the caller owns the file, Linux reports every page as cached.
+    return data, status.st_uid == os.geteuid() and _is_in_page_cache(data)
 
 
 def _is_in_page_cache(mapping: memoryview) -> bool:

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import logging
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -17,16 +18,20 @@ from replayhub.errors import ReplayHubError
 from replayhub.store.files import CATALOG_RESERVE_BYTES, IncomingSegment, SegmentFiles
 from replayhub.store.volume import SHARDS, FileStatus, Volume
 
+logger = logging.getLogger(__name__)
+
 MAX_ENTRY_COUNT = 100_000
 EVICTION_CANDIDATE_COUNT = 64
 DELETION_BATCH_SIZE = 256
 VERIFICATION_LIFETIME_SECONDS = 3600.0
+READ_BACK_DELAY_SECONDS = 15.0  # Lets a burst of downloads end first. Some hosts evict idle pages after 30 s.
 
 
 @dataclass(slots=True)
-class _Entry:
+class CacheEntry:
     status: FileStatus
     trusted_until: float
+    is_read_back: bool = False  # The disk's bytes were verified, and not only those in the page cache.
 
 
 class SegmentCache:
@@ -39,7 +44,8 @@ class SegmentCache:
         self.used_bytes = 0
         self._volume = files.volume
         self._check_not_pruned = check_not_pruned
-        self._entries: OrderedDict[str, _Entry] = OrderedDict()  # Least recently used first.
+        self._entries: OrderedDict[str, CacheEntry] = OrderedDict()  # Least recently used first.
+        self._read_back_times: OrderedDict[str, float] = OrderedDict()  # Earliest first.
         self._pin_counts: Counter[str] = Counter()
         self._discarded: dict[str, None] = {}  # Files whose deletion is outstanding.
         self._has_discarded = Signal()
@@ -71,10 +77,9 @@ class SegmentCache:
         self._entries.move_to_end(segment_id)
         return True
 
-    def get_verified_time(self, segment_id: str) -> int | None:
-        """Return the change time, in nanoseconds, with which the file is trusted."""
+    def get_trusted_entry(self, segment_id: str) -> CacheEntry | None:
         entry = self._entries.get(segment_id)
-        return entry.status.changed_ns if entry and entry.trusted_until > get_time() else None
+        return entry if entry and entry.trusted_until > get_time() else None
 
     async def verify_entry(self, segment_id: str) -> bool:
         """Hash a cached file, and discard it if it is damaged. Return whether it is now ready."""
@@ -86,6 +91,23 @@ class SegmentCache:
                 return True
             self.discard([segment_id])
             return False
+
+    async def read_back_next(self) -> None:
+        """Verify one file from the disk. A failed or misdirected write is invisible while its pages stay in memory."""
+        default = "", get_time() + READ_BACK_DELAY_SECONDS
+        segment_id, due_time = next(iter(self._read_back_times.items()), default)
+        await asyncio.sleep(due_time - get_time())
+        if self._read_back_times.get(segment_id) != due_time:
+            return
+        del self._read_back_times[segment_id]
+        entry = self._entries[segment_id]
+        if await self.files.verify_file(segment_id, from_disk=True):
+            entry.is_read_back = True
+        elif self._entries.get(segment_id) is entry:
+            logger.warning(
+                "The disk did not return the cached segment %s intact. It will be fetched again.", segment_id
+            )
+            self.discard([segment_id])
 
     @contextlib.contextmanager
     def pin(self, segment_id: str) -> Iterator[None]:
@@ -170,10 +192,13 @@ class SegmentCache:
         self._discarded.pop(segment_id, None)
         if status := self._volume.get_status(segment_id):
             lifetime_seconds = VERIFICATION_LIFETIME_SECONDS if is_verified else 0.0
-            self._entries[segment_id] = _Entry(status, get_time() + lifetime_seconds)
+            self._entries[segment_id] = CacheEntry(status, get_time() + lifetime_seconds)
             self.used_bytes += status.size
+            if is_verified:
+                self._read_back_times[segment_id] = get_time() + READ_BACK_DELAY_SECONDS
 
     def _remove_entry(self, segment_id: str) -> None:
+        self._read_back_times.pop(segment_id, None)
         if entry := self._entries.pop(segment_id, None):
             self.used_bytes -= entry.status.size
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import io
+import mmap
 import os
 import shutil
 import tempfile
@@ -55,6 +56,20 @@ class DiskFile:
 
     def close(self) -> None:
         self._file.close()
+
+
+class UncachedFile(DiskFile):
+    """Reads with O_DIRECT, for which Linux first writes dirty pages. Offsets and lengths must be page-aligned."""
+
+    def __init__(self, file: io.FileIO) -> None:
+        super().__init__(file)
+        self._buffer = memoryview(b"")
+
+    @translate_os_errors()
+    def read(self, offset: int, length: int) -> Chunk:
+        if len(self._buffer) != length:
+            self._buffer = memoryview(mmap.mmap(-1, length, mmap.MAP_PRIVATE))
+        return self._buffer[: os.preadv(self._file.fileno(), [self._buffer], offset)]
 
 
 class DiskTemporaryFile(DiskFile):
@@ -131,6 +146,13 @@ class DiskVolume:
     def open_file(self, segment_id: str) -> DiskFile | None:
         try:
             return DiskFile(io.FileIO(self.get_path(segment_id)))
+        except FileNotFoundError:
+            return None
+
+    @translate_os_errors()
+    def open_uncached(self, segment_id: str) -> UncachedFile | None:
+        try:
+            return UncachedFile(io.FileIO(os.open(self.get_path(segment_id), os.O_RDONLY | os.O_DIRECT)))
         except FileNotFoundError:
             return None
 

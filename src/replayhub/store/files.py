@@ -62,9 +62,9 @@ class SegmentFiles:
             start += len(chunk)
             yield chunk
 
-    async def verify_file(self, segment_id: str) -> SegmentHeader | None:
+    async def verify_file(self, segment_id: str, *, from_disk: bool = False) -> SegmentHeader | None:
         """Hash the stored file. Return its header, or None if it is missing, unreadable or damaged."""
-        file = self.volume.open_file(segment_id)
+        file = self.volume.open_uncached(segment_id) if from_disk else self.volume.open_file(segment_id)
         if file is None:
             return None
 

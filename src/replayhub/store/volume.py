@@ -1,7 +1,7 @@
 """The file operations that protocol code may use. `DiskVolume` implements them; so does a simulated disk.
 
-Except for `open_file`, `get_status`, `get_free_bytes`, `duplicate` and `read_cached`, methods block and run in a
-`BlockingRunner`. A write that the disk cannot hold raises StorageFullError.
+Except for `open_*`, `get_*`, `duplicate` and `read_cached`, methods block and run in a `BlockingRunner`.
+A write that the disk cannot hold raises StorageFullError.
 """
 
 from collections.abc import Iterable
@@ -47,6 +47,9 @@ class Volume(Protocol):
     def create_temporary_file(self) -> TemporaryFile: ...
 
     def open_file(self, segment_id: str) -> ReadableFile | None: ...
+
+    def open_uncached(self, segment_id: str) -> ReadableFile | None:
+        """Like `open_file`, but reads come from the disk itself. Each result is valid until the next read."""
 
     def get_status(self, segment_id: str) -> FileStatus | None: ...
 
