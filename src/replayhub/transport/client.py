@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator
 from datetime import timedelta
@@ -39,16 +40,40 @@ MIN_UPLOAD_BYTES_PER_SECOND = 50e3
 DOWNLOAD_CHUNK_BYTES = 512 * 1024
 MESSAGE_CHUNK_BYTES = 64 * 1024
 
-_PROXY_REMEDY = " The proxy refused the tunnel. Check the credentials in proxy_url, and that the hub's port is allowed."
-_REMEDIES = {  # By a part of the HTTP library's message.
-    "UnknownIssuer": " If a proxy terminates TLS, set ca_bundle (--ca-bundle when joining) to its CA certificate.",
-    "proxy authorization required": _PROXY_REMEDY,
-    "tunnel error: unsuccessful": _PROXY_REMEDY,
+_PROXY_REFUSAL = "the proxy refused the tunnel. Check the credentials in proxy_url, and that the hub's port is allowed"
+_UNKNOWN_ISSUER = (
+    "neither the network's CA nor ca_bundle issued its certificate. "
+    "If a proxy terminates TLS, set ca_bundle (--ca-bundle when joining) to its CA certificate"
+)
+_EXPLANATIONS = {  # By a part of the HTTP library's message.
+    "UnknownIssuer": _UNKNOWN_ISSUER,
+    "BadSignature": _UNKNOWN_ISSUER,
+    "not valid for name": "its certificate is for another host. Check the hub's address and DNS record",
+    "certificate expired": "its certificate has expired. Check this host's clock, and the hub's log",
+    "certificate not valid yet": "its certificate is not valid yet. Check the clocks of this host and of the hub",
+    "InvalidContentType": "the server there does not use TLS. Check the hub's address and port",
+    "without sending TLS close_notify": "the connection was closed before the response ended",
+    "tls handshake eof": "the connection was closed during the TLS handshake",
+    "proxy authorization required": _PROXY_REFUSAL,
+    "tunnel error: unsuccessful": _PROXY_REFUSAL,
 }
 
 
+@contextlib.contextmanager
+def _hide_system_roots() -> Iterator[None]:
+    """pyreqwest has no option for this. Its TLS library reads these variables once, while a client is built."""
+    original_values = {name: os.environ.pop(name) for name in ("SSL_CERT_FILE", "SSL_CERT_DIR") if name in os.environ}
+    os.environ["SSL_CERT_FILE"] = os.devnull
+    try:
+        yield
+    finally:
+        del os.environ["SSL_CERT_FILE"]
+        os.environ.update(original_values)
+
+
+@_hide_system_roots()
 def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
-    """Trust `trusted_pem` besides the system's roots. Without `proxy_url`, the standard proxy variables apply."""
+    """Trust only the CAs in `trusted_pem`. Without `proxy_url`, the standard proxy variables apply."""
     builder = ClientBuilder()
     for certificate in trusted_pem.split(ssl.PEM_HEADER)[1:]:
         builder = builder.add_root_certificate_pem((ssl.PEM_HEADER + certificate).encode())
@@ -79,8 +104,8 @@ def _translate_client_errors(url: str) -> Iterator[None]:
     except PyreqwestError as error:
         causes = getattr(error, "details", {}).get("causes")
         cause = causes[-1]["message"] if causes else str(error)
-        remedy = next((text for keyword, text in _REMEDIES.items() if keyword in cause), "")
-        raise UnreachableError(f"Cannot reach {url}: {cause}.{remedy}") from error
+        explanation = next((text for keyword, text in _EXPLANATIONS.items() if keyword in cause), cause)
+        raise UnreachableError(f"Cannot reach {url}: {explanation}.") from error
     if task.cancelling() > cancellation_count:
         raise asyncio.CancelledError  # A call to pyreqwest sometimes returns its result despite a cancellation.
 
