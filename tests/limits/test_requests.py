@@ -17,7 +17,7 @@ from tests.monitoring.scraping import open_connection
 
 ID = "e" * 64
 REQUESTS = [
-    ("site", sync.Sync(VectorSummary({6: 1}, b"h" * 16), 10, witnessed_disk=sync.DiskVersion(1, 1, 1))),
+    ("site", sync.Sync(VectorSummary({6: 1}, b"h" * 16), 10, witnessed_disk=sync.DiskVersion(1, 1, 1, b"mac"))),
     ("site", sync.GetRecords([Dot(6, 1)])),
     ("site", sync.GetRangeHashes(6, [(1, 1)])),
     ("operator", status.ListSegments(status.SegmentFilter(["liver"], since=1.0))),

@@ -192,6 +192,7 @@ class _NodeProcess:
         durable_volume = DiskVolume(data.path / "segments", is_durable=True)
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.allocate_reserve()
+        data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         database = Database(data.database_path, run_in_thread, data.record_commit, data.release_reserve)
         with contextlib.closing(database):
             yield Environment(

@@ -1,8 +1,11 @@
 """Whether this node's disk can be trusted to hold all that the node has acknowledged (R12, R16)."""
 
+import hmac
 import logging
 
 import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
 
 from replayhub.concurrency import Signal
 from replayhub.node.environment import Environment
@@ -10,9 +13,13 @@ from replayhub.transport.messages.sync import DiskVersion
 
 logger = logging.getLogger(__name__)
 
+KEY_BYTES = 32
+MAC_BYTES = 12
+
 
 class _StoredIdentity(msgspec.Struct, frozen=True):
     generation: int
+    key: bytes  # Authenticates versions. It changes only with `generation`, so a rolled-back disk still has it.
     is_recovering: bool = False
     recovery_count: int = 0
 
@@ -24,7 +31,7 @@ class DiskIdentity:
         self._changed = changed
         self._incarnation = environment.create_nonce()
         self._initial_commit_count = self._database.commit_count
-        self._state = self._database.get_value("disk", _StoredIdentity) or _StoredIdentity(environment.create_nonce())
+        self._state = self._database.get_value("disk", _StoredIdentity) or self._create_identity()
         if environment.is_disk_stale:
             self._mark_recovering("its data directory is empty, damaged or a copy")
 
@@ -41,7 +48,17 @@ class DiskIdentity:
         return self._state.recovery_count
 
     def get_version(self) -> DiskVersion:
-        return DiskVersion(self.generation, self._incarnation, self._database.commit_count)
+        return self._create_version(self._incarnation, self._database.commit_count)
+
+    def _create_version(self, incarnation: int, commit_count: int) -> DiskVersion:
+        mac = blake3(f"{incarnation}:{commit_count}".encode(), key=self._state.key).digest(MAC_BYTES)
+        return DiskVersion(self.generation, incarnation, commit_count, mac)
+
+    def _is_authentic(self, version: DiskVersion) -> bool:
+        return hmac.compare_digest(version.mac, self._create_version(version.incarnation, version.commit_count).mac)
+
+    def _create_identity(self) -> _StoredIdentity:
+        return _StoredIdentity(self._environment.create_nonce(), self._environment.random.randbytes(KEY_BYTES))
 
     async def save(self) -> None:
         """Must be the first write of the process, because any commit marks the data directory as current."""
@@ -54,6 +71,7 @@ class DiskIdentity:
             and witnessed.generation == self.generation
             and witnessed.incarnation != self._incarnation
             and witnessed.commit_count > self._initial_commit_count
+            and self._is_authentic(witnessed)  # Otherwise any site could take a hub out of service.
         ):
             await self.begin_recovery(f"{witness_name} has seen a later state of its disk")
 
@@ -68,13 +86,12 @@ class DiskIdentity:
         """
         if generation == self.generation:
             recovery_count = max(self.recovery_count, previous_recovery_count) + 1
-            self._state = _StoredIdentity(generation, is_recovering=False, recovery_count=recovery_count)
+            self._state = replace(self._state, is_recovering=False, recovery_count=recovery_count)
             logger.info("Recovery is complete.")
             self._changed.notify()
             await self.save()
 
     def _mark_recovering(self, cause: str) -> None:
         logger.warning("This node is recovering, because %s.", cause)
-        generation = self._environment.create_nonce()
-        self._state = _StoredIdentity(generation, is_recovering=True, recovery_count=self.recovery_count)
+        self._state = replace(self._create_identity(), is_recovering=True, recovery_count=self.recovery_count)
         self._changed.notify()

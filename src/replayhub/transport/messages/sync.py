@@ -17,6 +17,7 @@ class DiskVersion(msgspec.Struct, frozen=True, array_like=True):
     generation: Count  # Random; replaced whenever the node starts to recover.
     incarnation: Count  # Random; replaced at every start.
     commit_count: Count
+    mac: Annotated[bytes, msgspec.Meta(max_length=32)]  # Only the node itself can compute or verify it.
 
 
 class HubState(msgspec.Struct, frozen=True):
