@@ -1,46 +1,32 @@
 """The command `python -m benchmarks.interfaces`."""
 
-import functools
-import os
 import tempfile
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import click
 
 from benchmarks.interfaces.calls import CallTimer
 from benchmarks.peers.hubs import TASK
-from benchmarks.scale.history import write_home_replicas
-from benchmarks.scale.network import Scale, ScaleNetwork, create_network, get_status, wait_until
+from benchmarks.scale.network import Scale, ScaleNetwork, create_network, get_status, start_nodes, wait_until
+from benchmarks.scale.payloads import start_with_payloads
 from benchmarks.transfers.table import Figures, print_table, runs_option
-from replayhub.deployment.config import NodeDirectory
 from replayhub.units import parse_size
 
 HUB_COUNT = 6
 
 
-def write_payloads(network: ScaleNetwork, segment_count: int) -> None:
-    hubs = network.list_nodes("hub")
-    names = [hub.name for hub in hubs]
-    with ProcessPoolExecutor(len(hubs)) as pool:
-        write_replicas = functools.partial(write_home_replicas, segment_count, names)
-        list(pool.map(write_replicas, names, [NodeDirectory(hub.directory).data_path for hub in hubs]))
-    os.sync()
-
-
-def start_with_history(network: ScaleNetwork, segment_count: int) -> None:
+def start_with_history(network: ScaleNetwork, segment_count: int, has_payloads: bool) -> None:
     """The sites list the history, and prefetch only new segments."""
     hubs, sites = network.list_nodes("hub"), network.list_nodes("site")
     for site in sites:
         site.config_path.write_text(f'prefetch_tasks = ["{TASK}"]\n{site.config_path.read_text()}')
-    network.start_nodes()
+    if has_payloads:
+        start_with_payloads(hubs, sites[0], segment_count)
+    else:
+        start_nodes(hubs)
+    start_nodes(sites)
     wait_until(lambda: all(get_status(site).segment_count == segment_count for site in sites), "complete mirrors", 0.5)
-    wait_until(
-        lambda: not any(hub.under_replicated_count or hub.repair_backlog_count for hub in map(get_status, hubs)),
-        "idle hubs",
-        0.5,
-    )
 
 
 @click.command()
@@ -55,9 +41,7 @@ def main(segment_count: int, sizes: tuple[str, ...], has_payloads: bool, run_cou
         tempfile.TemporaryDirectory() as cache_directory,
         create_network(Scale(HUB_COUNT, segment_count, HUB_COUNT, Path(cache_directory)), site_count=2) as network,
     ):
-        if has_payloads:
-            write_payloads(network, segment_count)
-        start_with_history(network, segment_count)
+        start_with_history(network, segment_count, has_payloads)
         for _ in range(run_count):
             columns = {size: CallTimer(network).measure_segment_calls(parse_size(size)) for size in sizes}
             columns["catalog"] = CallTimer(network).measure_catalog_calls(segment_count, has_payloads)

@@ -15,6 +15,7 @@ SCENARIOS = {
     "restart": restart.run_scenario,
     "agent": agent.run_scenario,
     "payloads": payloads.run_scenario,
+    "rebuild": payloads.run_rebuild_scenario,
     "prune-latency": prune.run_latency_scenario,
     "prune-space": prune.run_space_scenario,
 }

@@ -7,6 +7,9 @@ import random
 import shutil
 import time
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from blake3 import blake3
 
 import replayhub
 from benchmarks.scale import history
@@ -17,6 +20,7 @@ from benchmarks.scale.network import (
     create_network,
     create_site_channel,
     get_status,
+    read_cpu_seconds,
     read_peak_megabytes,
     report_duration,
     report_figure,
@@ -45,7 +49,7 @@ def _wait_until_replicated(hubs: list[LocalNode], segment_count: int) -> None:
     wait_until(is_replicated, "two confirmed replicas of every segment", 0.5)
 
 
-def _write_payloads(hubs: list[LocalNode], site: LocalNode, segment_count: int) -> None:
+def start_with_payloads(hubs: list[LocalNode], site: LocalNode, segment_count: int) -> None:
     """The hubs run once before, because that creates the disk generations to which replicas refer."""
     start_nodes(hubs)
     request = Sync(VectorSummary({}), id_limit=0)
@@ -77,7 +81,7 @@ def _measure_new_agent(site: LocalNode, name: str, tasks: list[str] | None) -> N
 
 def _measure_verify(network: ScaleNetwork, segment_count: int) -> None:
     hubs = network.list_nodes("hub")
-    paths = random.sample(list(hubs[0].directory.glob("data/segments/??/*")), DELETED_FILE_COUNT)
+    paths = random.sample(_list_files(hubs[0]), DELETED_FILE_COUNT)
     contents = {path: path.read_bytes() for path in paths}
     for path in paths:
         path.unlink()
@@ -88,22 +92,50 @@ def _measure_verify(network: ScaleNetwork, segment_count: int) -> None:
     require(all(path.read_bytes() == content for path, content in contents.items()), "every lost file restored")
 
 
-def _measure_rebuild(hub: LocalNode, segment_count: int, duration_seconds: float) -> None:
-    hub.kill()
-    shutil.rmtree(hub.directory / "data")
-    with report_duration("wiped hub until ready"):
-        hub.start("--rebuild")
-        wait_until(lambda: get_status(hub).state == "ready", "a recovered catalog", 0.2)
-    initial = get_status(hub)
-    require(initial.segment_count == segment_count, "a complete catalog once the hub is ready")
-    time.sleep(duration_seconds)
-    report_figure("replicas restored", (get_status(hub).replica_count - initial.replica_count) / duration_seconds, "/s")
+def _list_files(hub: LocalNode) -> list[Path]:
+    return list(hub.directory.glob("data/segments/??/*"))
+
+
+def _wait_for_replicas(hub: LocalNode, expected_count: int, interval_seconds: float) -> None:
+    """Report the hub's replica count every `interval_seconds`. Only a lack of progress times out."""
+    while (replica_count := get_status(hub).replica_count) < expected_count:
+        report_figure("  replicas so far", replica_count)
+        report_time = time.monotonic() + interval_seconds
+
+        def is_report_due(previous_count: int = replica_count, report_time: float = report_time) -> bool:
+            count = get_status(hub).replica_count
+            return count >= expected_count or (count > previous_count and time.monotonic() >= report_time)
+
+        wait_until(is_report_due, f"more than {replica_count} replicas", 0.5)
+
+
+def run_rebuild_scenario(scale: Scale, duration_seconds: float) -> None:
+    """Replace one hub's disk with an empty one, and wait until the hub has all its replicas again."""
+    with create_network(scale) as network:
+        hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
+        start_with_payloads(hubs, site, scale.segment_count)
+        hub = hubs[0]
+        hub.kill()
+        lost_ids = {path.name for path in _list_files(hub)}
+        shutil.rmtree(hub.directory / "data")
+        with report_duration(f"empty disk until {len(lost_ids):,} replicas are restored and confirmed"):
+            with report_duration("empty disk until ready"):
+                hub.start("--rebuild")
+                wait_until(lambda: get_status(hub).state == "ready", "a recovered catalog", 0.2)
+            require(get_status(hub).segment_count == scale.segment_count, "a complete catalog once the hub is ready")
+            _wait_for_replicas(hub, len(lost_ids), duration_seconds)
+            _wait_until_replicated(hubs, scale.segment_count)
+        report_figure("the rebuilt hub's CPU time", read_cpu_seconds(hub), "s")
+        report_figure("hubs' peak resident memory", max(map(read_peak_megabytes, hubs)), "MB")
+        paths = _list_files(hub)
+        require({path.name for path in paths} == lost_ids, "exactly the lost replicas")
+        require(all(blake3(path.read_bytes()).hexdigest() == path.name for path in paths), "correct bytes")
 
 
 def run_scenario(scale: Scale, duration_seconds: float) -> None:
     with create_network(scale) as network:
         hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
-        _write_payloads(hubs, site, scale.segment_count)
+        start_with_payloads(hubs, site, scale.segment_count)
         measure_restart(hubs[0], scale.segment_count, duration_seconds)
         measure_mirroring(site, scale.segment_count)
         _measure_new_agent(site, "unfiltered", None)
@@ -115,4 +147,3 @@ def run_scenario(scale: Scale, duration_seconds: float) -> None:
         with report_duration("hub check-stop"):
             network.run_command("hub", "check-stop", hubs[1].name)
         report_figure("hubs' peak resident memory", max(map(read_peak_megabytes, hubs)), "MB")
-        _measure_rebuild(hubs[0], scale.segment_count, duration_seconds)
