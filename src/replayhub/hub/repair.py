@@ -123,10 +123,12 @@ class Repairer:
             outcome.append(self._update_partner(replica, ranking, survey))
         await gather_all(
             *(self._request_acquisitions(name, batch) for name, batch in acquisitions.items()),
-            *(self._report_settled(link, settled, survey) for link in self._node.links),
             *(self._evict_surplus(vouchers, batch) for vouchers, batch in evictions.items()),
         )
         await self._index.record_attempts(settled, unsettled)
+        # A report reschedules a row that is being checked. Reporting that row too would livelock its two holders.
+        settled_ids = [item.id for item in self._index.get_replicas(item.id for item in settled) if item.due is None]
+        await gather_all(*(self._report_settled(link, settled_ids, survey) for link in self._node.links))
 
     def _update_partner(self, replica: Replica, ranking: list[str], survey: Survey) -> Replica:
         for name in ranking:
@@ -138,8 +140,8 @@ class Repairer:
         request = AcquireReplicas([replica.get_upload() for replica in replicas])
         await call_each((link for link in self._node.links if link.name == hub_name), request)
 
-    async def _report_settled(self, link: HubLink, settled: list[Replica], survey: Survey) -> None:
-        if segment_ids := [replica.id for replica in settled if link.name in survey.holders[replica.id]]:
+    async def _report_settled(self, link: HubLink, settled_ids: list[str], survey: Survey) -> None:
+        if segment_ids := [item for item in settled_ids if link.name in survey.holders[item]]:
             await call_each([link], ReportSettled(segment_ids))
 
     async def _evict_surplus(self, voucher_names: Sequence[str], replicas: list[Replica]) -> None:
