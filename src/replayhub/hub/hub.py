@@ -106,6 +106,7 @@ class Hub(Node):
             replication.SurveyReplicas: Route(HUBS, self.surveyor.handle_survey),
             replication.VouchForReplicas: Route(HUBS, self.surveyor.handle_vouch),
             replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
+            replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
             replication.ReportCorruption: Route(HUBS + SITES, self.surveyor.handle_corruption_report),
             replication.RegisterSite: Route(SITES, self.reports.handle_register),

@@ -13,11 +13,17 @@ from replayhub.hub.placement import COPY_COUNT
 from replayhub.hub.repair_plan import HubAvailability, plan_repair
 from replayhub.hub.replica_index import UNCHECKED_PARTNER, Replica, ReplicaState, split_by_size
 from replayhub.hub.replicas import ReplicaStore
-from replayhub.hub.survey import Survey, Surveyor
+from replayhub.hub.small_segments import MAX_SMALL_SEGMENT_BYTES
+from replayhub.hub.survey import SURVEY_TIMEOUT_SECONDS, Survey, Surveyor
 from replayhub.hub.topology import Topology
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
-from replayhub.transport.messages.replication import AcquireReplicas, ReportSettled
+from replayhub.transport.messages.replication import (
+    MAX_SMALL_REPLICA_COUNT,
+    AcquireReplicas,
+    ReadSmallReplicas,
+    ReportSettled,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -59,8 +65,10 @@ class Repairer:
             await self._execute_plans(replicas, survey)
 
     async def acquire_missing_replicas(self) -> None:
-        due = await self._index.wait_for_due(ReplicaState.MISSING, ACQUISITION_BATCH_SIZE)
-        replicas = await self._exclude_pruned(due)
+        due = await self._index.wait_for_due(ReplicaState.MISSING, CHECK_BATCH_SIZE)
+        due = await self._exclude_pruned(due)
+        acquired_ids = await self._acquire_small_replicas(due)
+        replicas = [replica for replica in due if replica.id not in acquired_ids][:ACQUISITION_BATCH_SIZE]
         outcomes = await map_concurrently(self._try_acquisition, replicas, ACQUISITION_CONCURRENCY)
         failed = [replica for replica, is_acquired in zip(replicas, outcomes, strict=True) if not is_acquired]
         if not failed:
@@ -73,6 +81,32 @@ class Repairer:
             [item for item in failed_ids if len(survey.holders[item]) >= COPY_COUNT or item not in listed]
         )
         await self._index.record_attempts(settled=[], unsettled=failed)
+
+    async def _acquire_small_replicas(self, replicas: list[Replica]) -> set[str]:
+        """Obtain the small ones of `replicas` in batches, each from its best source only. Return the acquired IDs."""
+        by_source: defaultdict[HubLink, list[Replica]] = defaultdict(list)
+        for replica in replicas:
+            if replica.size <= MAX_SMALL_SEGMENT_BYTES and (links := self._node.list_sources(replica.id)):
+                by_source[links[0]].append(replica)
+        acquired_ids: set[str] = set()
+
+        async def acquire_from(link: HubLink, batch: list[Replica]) -> None:
+            with contextlib.suppress(ReplayHubError):  # Single transfers follow, with failover and a logged cause.
+                contents = await link.channel.call(
+                    ReadSmallReplicas([item.id for item in batch]), SURVEY_TIMEOUT_SECONDS
+                )
+                if received := {replica: contents[replica.id] for replica in batch if replica.id in contents}:
+                    acquired_ids.update(await self._replicas.store_small(received))
+
+        await gather_all(
+            *(
+                acquire_from(link, group[start : start + MAX_SMALL_REPLICA_COUNT])
+                for link, group in by_source.items()
+                if len(group) > 1 and self._replicas.is_accepting
+                for start in range(0, len(group), MAX_SMALL_REPLICA_COUNT)
+            )
+        )
+        return acquired_ids
 
     async def _try_acquisition(self, replica: Replica) -> bool:
         try:

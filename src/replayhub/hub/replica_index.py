@@ -12,6 +12,7 @@ FIRST_CHECK_DELAY_SECONDS = 0.5
 MAX_RETRY_DELAY_SECONDS = 600.0
 SMALL_BACKLOG_RETRY_SECONDS = 10.0
 RETRIES_PER_SECOND = 100.0
+FIRST_RETRIES_PER_SECOND = 1000.0
 BATCHING_DELAY_SECONDS = 0.1
 HASH_BATCH_BYTES = 512 * 1024 * 1024
 UNCHECKED_PARTNER = "?"  # The partner of a new replica until its first check. It is not a valid hub name.
@@ -110,6 +111,12 @@ class ReplicaIndex:
     def get_state(self, segment_id: str) -> ReplicaState | None:
         return next((replica.state for replica in self.get_replicas([segment_id])), None)
 
+    def list_ids(self, shard: str) -> list[str]:
+        """Return the IDs that start with `shard`. SQLite joins them, which is faster than returning a row for each."""
+        sql = "SELECT group_concat(hex(id), ' ') FROM replicas WHERE id BETWEEN unhex(?) AND unhex(?)"
+        joined_ids: str = self._database.query(sql, shard, shard.ljust(64, "f"))[0][0] or ""
+        return joined_ids.lower().split()
+
     def list_page(self, after_id: str, limit: int) -> list[Replica]:
         return self._select("id > unhex(?) ORDER BY id LIMIT ?", after_id, limit)
 
@@ -176,8 +183,9 @@ class ReplicaIndex:
         max_delay_seconds = min(
             MAX_RETRY_DELAY_SECONDS, SMALL_BACKLOG_RETRY_SECONDS + backlog_count / RETRIES_PER_SECOND
         )
+        first_delay_seconds = max(FIRST_CHECK_DELAY_SECONDS, backlog_count / FIRST_RETRIES_PER_SECOND)
         for replica in unsettled:
-            delay_seconds = FIRST_CHECK_DELAY_SECONDS * 1.5 ** min(replica.attempt_count, 32)
+            delay_seconds = first_delay_seconds * 1.5 ** min(replica.attempt_count, 32)
             next_dues.append((replica, self._get_now() + min(delay_seconds, max_delay_seconds)))
         await self._write_rows(
             "UPDATE replicas SET due = ?, attempt_count = attempt_count + 1, partner = ?, partner_generation = ? "

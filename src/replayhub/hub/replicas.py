@@ -2,11 +2,12 @@
 
 import contextlib
 import logging
-from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Mapping
 
 from replayhub.catalog.settings import HubMember
 from replayhub.concurrency import KeyedLock, get_time
 from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
+from replayhub.hub import small_segments
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
@@ -105,6 +106,29 @@ class ReplicaStore:
             self._eviction_marks.pop(upload.id, None)
         self._node.cache.discard([upload.id])
 
+    async def store_small(self, contents: Mapping[Replica, bytes]) -> list[str]:
+        """Turn missing replicas into held ones, with the guarantees of `store`. Return the IDs that were stored.
+
+        Their rows exist already, so each file has its metadata before it is named.
+        """
+        segment_ids = [replica.id for replica in contents]
+        async with self._reserve_space(sum(map(len, contents.values()))), self._locks.hold(*segment_ids):
+            prunes = self._node.catalog.look_up(segment_ids).prunes  # R8
+            self._check_active()  # R13
+            live = {replica.id: content for replica, content in contents.items() if replica.id not in prunes}
+            stored_ids = await self._files.run_blocking(lambda: small_segments.write_intact(self._volume, live))
+            await self.index.insert_held(
+                item._replace(size=len(live[item.id])).get_upload() for item in contents if item.id in stored_ids
+            )
+            for segment_id in stored_ids:
+                self._eviction_marks.pop(segment_id, None)
+        self._node.cache.discard(stored_ids)
+        return stored_ids
+
+    async def read_small(self, segment_ids: list[str]) -> dict[str, bytes]:
+        """Return the verified contents of those of `segment_ids` that have a small, intact file."""
+        return await self._files.run_blocking(lambda: small_segments.read_intact(self._volume, segment_ids))
+
     async def acquire(self, replica: Replica) -> None:
         """Turn a missing replica into a held one, from this hub's cache or from a peer.
 
@@ -121,12 +145,17 @@ class ReplicaStore:
             await self._node.cache.verify_entry(replica.id)
             raise
 
-    async def adopt_files(self, shard: str) -> None:
-        """Give rows to files that have none. R5: absence from the database is no reason to delete a file."""
-        segment_ids = await self._files.run_blocking(lambda: self._volume.list_ids(shard))
-        async with self._locks.hold(*(orphan_ids := self._list_unindexed(segment_ids))):
+    async def adopt_files(self, shard: str) -> bool:
+        """Give rows to files that have none, and return whether a row of `shard` has no file.
+
+        R5: absence from the database is no reason to delete a file.
+        """
+        file_ids = set(await self._files.run_blocking(lambda: self._volume.list_ids(shard)))
+        row_ids = self.index.list_ids(shard)
+        async with self._locks.hold(*(orphan_ids := sorted(file_ids.difference(row_ids)))):
             statuses = {orphan_id: self._volume.get_status(orphan_id) for orphan_id in self._list_unindexed(orphan_ids)}
             await self.index.insert_held(Upload(item, status.size) for item, status in statuses.items() if status)
+        return not file_ids.issuperset(row_ids)
 
     def _list_unindexed(self, segment_ids: list[str]) -> list[str]:
         return sorted(set(segment_ids) - {replica.id for replica in self.index.get_replicas(segment_ids)})

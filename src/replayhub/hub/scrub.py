@@ -5,8 +5,9 @@ import asyncio
 import msgspec
 
 from replayhub.concurrency import RateLimiter, gather_all
-from replayhub.hub.replica_index import ReplicaState, split_by_size
+from replayhub.hub.replica_index import Replica, ReplicaState, split_by_size
 from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.small_segments import MAX_SMALL_SEGMENT_BYTES
 from replayhub.names import validate_segment_id
 from replayhub.node.environment import Environment
 from replayhub.store.volume import SHARDS
@@ -31,29 +32,36 @@ class Scrubber:
         self._replicas = replicas
         self._rate_limiter = RateLimiter(bytes_per_second)
         self._interval_seconds = interval_seconds
-        self._has_reconciled = False
+        self._adoption_lock = asyncio.Lock()
+        self._incomplete_shards: list[str] | None = None  # Those with a row that has no file. None before the listing.
 
     async def adopt_all_files(self) -> None:
-        for shard in SHARDS:
-            await self._replicas.adopt_files(shard)
+        """Compare the names of all files with the rows. One listing after a start serves recovery and the scrub."""
+        async with self._adoption_lock:
+            if self._incomplete_shards is None:
+                self._incomplete_shards = [shard for shard in SHARDS if await self._replicas.adopt_files(shard)]
 
-    async def _reconcile_files(self) -> None:
-        """Find, without reading any file, the files and rows that were deleted while the hub was not running."""
-        await self.adopt_all_files()
-        last_id = ""
-        while page := self._replicas.index.list_page(last_id, PAGE_REPLICA_COUNT):
-            last_id = page[-1].id
-            await self._rate_limiter.consume(len(page) * STATUS_COST_BYTES)
-            missing_ids = await self._environment.run_blocking(
-                lambda: [replica.id for replica in page if not self._replicas.has_file(replica)]
-            )
-            await gather_all(*map(self._replicas.verify_replica, missing_ids))
+    async def _detect_missing_files(self) -> None:
+        """Schedule the repair of the files that were deleted while the hub was not running."""
+        index = self._replicas.index
+        while self._incomplete_shards:
+            segment_ids = index.list_ids(self._incomplete_shards[-1])
+            for start in range(0, len(segment_ids), PAGE_REPLICA_COUNT):
+                await self._verify_absent(index.get_replicas(segment_ids[start : start + PAGE_REPLICA_COUNT]))
+            self._incomplete_shards.pop()
+
+    async def _verify_absent(self, page: list[Replica]) -> None:
+        held = [replica for replica in page if replica.state == ReplicaState.HELD]
+        await self._rate_limiter.consume(len(page) * STATUS_COST_BYTES)
+        absent_ids = await self._environment.run_blocking(
+            lambda: [replica.id for replica in held if not self._replicas.has_file(replica)]
+        )
+        await gather_all(*map(self._replicas.verify_replica, absent_ids))
 
     async def advance_pass(self) -> None:
         """Scrub the next page. Progress is stored, so frequent restarts cannot keep a pass from finishing."""
-        if not self._has_reconciled:
-            await self._reconcile_files()
-            self._has_reconciled = True
+        await self.adopt_all_files()
+        await self._detect_missing_files()
         database, get_wall_time = self._environment.database, self._environment.get_wall_time
         progress = database.get_value("scrub", _Progress)
         last_id = None
@@ -70,11 +78,15 @@ class Scrubber:
         index = self._replicas.index
         candidates = index.list_page(after_id, PAGE_REPLICA_COUNT)
         page = candidates[: len(next(split_by_size(candidates), []))]
+        small_ids = [replica.id for replica in page if replica.size <= MAX_SMALL_SEGMENT_BYTES]
+        intact_ids = set(await self._replicas.read_small(small_ids))
         faulty_ids = []
         for replica in page:
             if rate_limiter:
                 await rate_limiter.consume(replica.size + SEEK_COST_BYTES)
-            is_good = replica.state != ReplicaState.HELD or await self._replicas.verify_replica(replica.id)
+            if replica.state != ReplicaState.HELD or replica.id in intact_ids:
+                continue
+            is_good = await self._replicas.verify_replica(replica.id)
             if not is_good and index.get_state(replica.id) == ReplicaState.MISSING:
                 faulty_ids.append(replica.id)
         last_id = page[-1].id if page else None

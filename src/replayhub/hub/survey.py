@@ -12,6 +12,7 @@ from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.replication import (
     AcquireReplicas,
     Holdings,
+    ReadSmallReplicas,
     ReportCorruption,
     ReportSettled,
     SurveyReplicas,
@@ -76,6 +77,11 @@ class Surveyor:
             held = [replica for replica in replicas if replica.state == ReplicaState.HELD]
             await self._index.schedule_checks(replica.id for replica in held if not self._replicas.has_file(replica))
         return Empty()
+
+    async def handle_read_small(self, _principal: Principal, request: ReadSmallReplicas) -> dict[str, bytes]:
+        contents = await self._replicas.read_small(request.ids)
+        prunes = self._node.catalog.look_up(contents).prunes  # R8
+        return {segment_id: content for segment_id, content in contents.items() if segment_id not in prunes}
 
     async def handle_settled_report(self, _principal: Principal, request: ReportSettled) -> Empty:
         await self._index.schedule_checks(

@@ -169,8 +169,11 @@ class DiskVolume:
 
     @translate_os_errors()
     def list_ids(self, shard: str) -> list[str]:
-        pattern = "*" if shard == QUARANTINE else f"{shard}*"
-        return sorted(path.name for path in (self.root / shard).glob(pattern) if is_segment_id(path.name))
+        try:
+            names = os.listdir(self.root / shard)  # noqa: PTH208 - a Path for each of a million files is slow.
+        except (FileNotFoundError, NotADirectoryError):
+            return []
+        return sorted(name for name in names if shard in (name[:2], QUARANTINE) and is_segment_id(name))
 
     @translate_os_errors()
     def sync_names(self, segment_ids: Iterable[str]) -> None:

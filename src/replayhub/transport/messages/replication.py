@@ -9,6 +9,8 @@ from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, 
 from replayhub.transport.messages.status import SiteStatus
 from replayhub.transport.messages.sync import DiskVersion, HubState
 
+MAX_SMALL_REPLICA_COUNT = 128
+
 
 class Holdings(msgspec.Struct):
     hub: HubState
@@ -34,6 +36,12 @@ class AcquireReplicas(Request[Empty]):
     """Asks the hub to obtain replicas, from its cache or from a holder."""
 
     segments: Annotated[list[Upload], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
+
+
+class ReadSmallReplicas(Request[dict[str, bytes]]):
+    """Asks for the contents of those `ids` of which the hub holds a small, intact replica."""
+
+    ids: Annotated[list[SegmentId], msgspec.Meta(max_length=MAX_SMALL_REPLICA_COUNT)]
 
 
 class ReportSettled(Request[Empty]):

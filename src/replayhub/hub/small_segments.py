@@ -1,0 +1,47 @@
+"""Reads and writes batches of small segments in one blocking call.
+
+A request, a thread switch and a commit cost far more than the bytes of a small segment. See journal/repair.md.
+"""
+
+import contextlib
+from collections.abc import Iterable, Mapping
+
+from replayhub.errors import InvalidRequestError, UnavailableError
+from replayhub.segment.verifier import SegmentVerifier
+from replayhub.store.volume import Volume
+
+MAX_SMALL_SEGMENT_BYTES = 32 * 1024
+
+
+def _is_intact(segment_id: str, content: bytes) -> bool:
+    try:
+        verifier = SegmentVerifier(segment_id, len(content))
+        verifier.update(content)
+        verifier.finish()
+    except InvalidRequestError:
+        return False
+    return True
+
+
+def read_intact(volume: Volume, segment_ids: Iterable[str]) -> dict[str, bytes]:
+    """Return verified contents by ID. Files that are missing, unreadable, damaged or not small are left out."""
+    contents = {}
+    for segment_id in segment_ids:
+        with contextlib.suppress(UnavailableError):
+            if file := volume.open_file(segment_id):
+                with contextlib.closing(file):
+                    if file.size <= MAX_SMALL_SEGMENT_BYTES:
+                        contents[segment_id] = bytes(file.read(0, file.size))
+    return {segment_id: content for segment_id, content in contents.items() if _is_intact(segment_id, content)}
+
+
+def write_intact(volume: Volume, contents: Mapping[str, bytes]) -> list[str]:
+    """Store the contents that pass verification (R7), sync the files and their names, and return their IDs."""
+    intact_ids = [segment_id for segment_id, content in contents.items() if _is_intact(segment_id, content)]
+    for segment_id in intact_ids:
+        with contextlib.closing(volume.create_temporary_file()) as file:
+            file.append(contents[segment_id])
+            file.sync()
+            file.publish(segment_id)
+    volume.sync_names(intact_ids)
+    return intact_ids
