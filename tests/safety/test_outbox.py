@@ -4,7 +4,7 @@ import pytest
 
 from replayhub import NotFoundError
 from replayhub.site.egress import PAGE_ENTRY_COUNT
-from replayhub.transport.messages.safety import SetSchema
+from replayhub.transport.messages.safety import ListOutbox, SetSchema
 from tests.harness import create_arrays, publish_saved, run_cli, wait_until
 from tests.safety.test_schemas import COLUMNS, count_uploads, create_forbidden_arrays
 
@@ -60,12 +60,27 @@ def test_saved_and_partly_sent_segments_need_a_prune(start_network):
     agent.publish(arrays, "liver").wait()
 
 
+def test_listing_says_why_an_entry_is_queued(start_network):
+    network = start_network(2, 1, use_proxy=True)
+
+    def get_reason():
+        return network.sites[0].channel.call(ListOutbox()).segments[0].delay_reason
+
+    network.hubs[1].kill()
+    network.open_agent("writer").publish(create_arrays(20_000_000), "liver")
+    wait_until(lambda: "hub-1 reaches no second hub. hub-2: Cannot reach" in get_reason())
+    network.throttle_links(network.sites, network.hubs, 100_000)
+    network.hubs[1].restart()
+    wait_until(lambda: get_reason().startswith("Uploading."))
+
+
 def test_listing_spans_pages(start_network):
     network = start_network(2, 1, use_proxy=True)
     agent = network.open_agent("writer")
     isolate_site(network)
     expected_ids = sorted(agent.publish(create_arrays(), "liver").segment_id for _ in range(PAGE_ENTRY_COUNT + 1))
-    lines = run_cli("outbox", "list", "--kit", network.get_agent_kit()).stdout.splitlines()
-    assert sorted(line.split()[0] for line in lines[1:]) == expected_ids
+    table, reasons = run_cli("outbox", "list", "--kit", network.get_agent_kit()).stdout.split("\n\n")
+    assert sorted(line.split()[0] for line in table.splitlines()[1:]) == expected_ids
+    assert "No hub can save it. hub-1: Cannot reach" in reasons
     assert discard_entries(network, "--agent", "writer", expected_exit_code=0)["discarded_ids"] == expected_ids
     assert network.sites[0].get_status().outbox_bytes == 0

@@ -27,6 +27,8 @@ def _iterate_outbox(connection: SiteConnection) -> Iterator[QueuedSegment]:
 
 
 def _format_entries(entries: list[QueuedSegment]) -> str:
+    """Give each distinct reason once, under the table: most entries share one."""
+    reason_numbers: dict[str, int] = {}
     rows = [
         (
             entry.id,
@@ -35,11 +37,14 @@ def _format_entries(entries: list[QueuedSegment]) -> str:
             format_size(entry.size),
             format_age(entry.time, time.time()),
             "possibly" if entry.needs_prune else "no",
-            entry.hold_reason or "no",
+            "yes" if entry.hold_reason else "no",
+            f"[{reason_numbers.setdefault(entry.delay_reason, len(reason_numbers) + 1)}]",
         )
         for entry in sorted(entries, key=lambda entry: entry.time)
     ]
-    return format_table(["ID", "TASK", "AGENT", "SIZE", "QUEUED", "SENT", "HELD"], rows)
+    table = format_table(["ID", "TASK", "AGENT", "SIZE", "QUEUED", "SENT", "HELD", "REASON"], rows)
+    reasons = [(f"[{number}]", reason) for reason, number in reason_numbers.items()]
+    return f"{table}\n\n{format_table(['REASON', 'DESCRIPTION'], reasons)}"
 
 
 @click.group(name="outbox")

@@ -33,6 +33,7 @@ class OutboxEntry:
     upload: Upload
     time: float
     agent_names: set[str] = field(default_factory=set)
+    last_error: str | None = None
 
 
 class Outbox:

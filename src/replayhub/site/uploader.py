@@ -13,7 +13,7 @@ from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.site.egress import Egress
-from replayhub.site.outbox import Outbox
+from replayhub.site.outbox import Outbox, OutboxEntry
 from replayhub.store.files import UPLOAD_CHUNK_BYTES, ChunkReader, IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload
@@ -25,6 +25,16 @@ ARRIVAL_CONCURRENCY = 4  # Separate workers, so that an agent that stalls while 
 FIRST_RETRY_SECONDS = 0.1
 MAX_RETRY_SECONDS = 3.0
 SLOW_UPLOAD_SECONDS = 5.0
+
+
+def _describe_unusable_hub(link: HubLink) -> str:
+    if link.error:
+        return f"{link.name}: {link.error}"
+    if link.state and not link.state.is_accepting:
+        return f"{link.name} is full or leaving."
+    if link.state and not link.state.has_peer:
+        return f"{link.name} reaches no second hub."
+    return f"The site has not caught up with {link.name}."
 
 
 class Uploader:
@@ -39,6 +49,15 @@ class Uploader:
 
     def has_slow_upload(self) -> bool:
         return any(get_time() - start_time > SLOW_UPLOAD_SECONDS for start_time in self._start_times.values())
+
+    def describe_delay(self, entry: OutboxEntry) -> str:
+        """Return why an entry that the schemas allow is not saved yet."""
+        if obstacle := self._node.describe_obstacle():
+            return f"The site {obstacle}."
+        if not self._list_hubs(entry.upload.id):
+            return " ".join(["No hub can save it.", *map(_describe_unusable_hub, self._node.links)])
+        state = "Uploading." if entry.upload.id in self._start_times else "Waiting for an upload slot."
+        return f"{state} The last attempt failed: {entry.last_error}" if entry.last_error else state
 
     def _find_next(self) -> Upload | None:
         waiting = (entry.upload for entry in self._outbox.entries.values() if entry.upload.id not in self._active_ids)
@@ -117,6 +136,7 @@ class Uploader:
         logger.warning("Segment %s is not saved yet, and will be retried: %s", upload.id, error)
         await self._outbox.quarantine_if_damaged(upload.id)
         if entry := self._outbox.entries.pop(upload.id, None):
+            entry.last_error = str(error)
             self._outbox.entries[upload.id] = entry  # To the end of the queue, so that it cannot block the others.
         delay_seconds = self._retry_seconds * self._node.environment.random.uniform(0.5, 1.0)
         self._retry_seconds = min(MAX_RETRY_SECONDS, 2 * self._retry_seconds)

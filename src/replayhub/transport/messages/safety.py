@@ -45,6 +45,7 @@ class QueuedSegment(msgspec.Struct):
     time: float
     needs_prune: bool  # It may have reached a hub, so discarding it does not recall it.
     hold_reason: str | None  # Why a schema keeps it from being uploaded.
+    delay_reason: str  # Why it is not saved yet, whatever the cause.
 
 
 class OutboxPage(msgspec.Struct):
