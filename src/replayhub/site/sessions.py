@@ -1,8 +1,10 @@
 """Opening, fencing, checkpoints and commits of agents (R15, R17)."""
 
 import base64
+import contextlib
 import heapq
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
@@ -55,6 +57,7 @@ class Sessions:
         self._mirror = mirror
         self._network_id = network_id
         self._uncovered_cursors: dict[str, str] = {}
+        self._reserved_names: set[str] = set()
 
     def get_session(self, request: SessionRequest[Any]) -> tuple[Cursor, Session]:
         """Return the cursor and session of `request`, if it is from the process that owns the agent name."""
@@ -82,8 +85,24 @@ class Sessions:
             if cursor.session is None or cursor.session.id != request.session:  # Otherwise, this is a retry.
                 cursor = await self._open_session(cursor, request)
                 self._node.check_ready()
-                await self._cursors.save([cursor])
+                with self._reserve_name(request.agent):
+                    await self._cursors.save([cursor])
             return self._export_checkpoint(cursor.agent, cursor.committed)
+
+    @contextlib.contextmanager
+    def _reserve_name(self, agent_name: str) -> Iterator[None]:
+        """Count a name toward the limit while its cursor is being stored."""
+        names = self._cursors.by_agent.keys() | self._reserved_names
+        if agent_name not in names and len(names) >= MAX_AGENT_COUNT:
+            raise LimitExceededError(
+                f"{self._node.name} already has {MAX_AGENT_COUNT} agent names, which is the limit. "
+                "Retire one with 'replayhub agent remove'."
+            )
+        self._reserved_names.add(agent_name)
+        try:
+            yield
+        finally:
+            self._reserved_names.remove(agent_name)
 
     async def _open_session(self, cursor: Cursor, request: OpenAgent) -> Cursor:
         fenced_ids = cursor.fenced_session_ids
@@ -98,11 +117,6 @@ class Sessions:
             committed = cursor.committed
         else:
             committed = await self._select_skipped(request.start)
-        if request.agent not in self._cursors.by_agent and len(self._cursors.by_agent) >= MAX_AGENT_COUNT:
-            raise LimitExceededError(
-                f"{self._node.name} already has {MAX_AGENT_COUNT} agent names, which is the limit. "
-                "Retire one with 'replayhub agent remove'."
-            )
         # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
         delivered = committed | DotSet(self._find_positions(request.yielded_ids))
         return replace(
