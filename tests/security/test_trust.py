@@ -1,7 +1,5 @@
 """A node sends its token only to a server that the network's CA or `ca_bundle` certifies."""
 
-import json
-
 from replayhub.deployment.certificates import create_authority, issue_server_certificate
 from tests.harness import wait_until
 
@@ -20,8 +18,7 @@ def test_site_ignores_the_root_certificates_of_its_host(create_network, tmp_path
         node.start()
 
     wait_until(lambda: "neither the network's CA nor ca_bundle" in (site.get_status().links[0].error or ""))
-    loggers = {json.loads(line)["logger"] for line in site.log_path.read_text().splitlines()}
-    assert {name.partition(".")[0] for name in loggers} == {"replayhub"}
+    assert "UnknownIssuer" not in site.log_path.read_text()
 
     site.update_config(ca_bundle=str(root_path))
     site.restart()

@@ -13,7 +13,5 @@ def configure_logging() -> None:
         JsonFormatter("%(levelname)s %(name)s %(message)s", rename_fields=renamed_fields, timestamp="time")
     )
     logging.basicConfig(level=logging.INFO, handlers=[handler])
-    # It logs every failed handshake, without the hub's name. The link logs the cause and a remedy once.
-    logging.getLogger("rustls_platform_verifier").setLevel(logging.CRITICAL)
     logging.captureWarnings(True)
     sys.excepthook = lambda *details: logging.critical("Unexpected error: %r", details[1], exc_info=details)
