@@ -88,7 +88,7 @@ class ReplicaIndex:
     def __init__(self, database: Database) -> None:
         database.create_tables(_SCHEMA + _TRIGGERS)
         self._database = database
-        self._scheduled = Signal()
+        self._scheduled = {state: Signal() for state in ReplicaState}
         # Due times use a clock that resumes after the latest one, so a restart retries everything and no change of
         # the wall clock delays anything.
         self._clock_offset = max(self._get_due("max", state) or 0.0 for state in ReplicaState) - get_time()
@@ -130,17 +130,23 @@ class ReplicaIndex:
         while not (due := self._select("state = ? AND due <= ? ORDER BY due LIMIT ?", state, self._get_now(), limit)):
             next_due = self._get_due("min", state)
             delay_seconds = None if next_due is None else next_due - self._get_now() + BATCHING_DELAY_SECONDS
-            await self._scheduled.wait(delay_seconds)
+            await self._scheduled[state].wait(delay_seconds)
         return due
 
     def expedite_retries(self) -> None:
         self._clock_offset += MAX_RETRY_DELAY_SECONDS
-        self._scheduled.notify()
+        self._notify_waiters()
 
-    async def _write_rows(self, sql: str, rows: list[tuple[Any, ...]]) -> None:
+    def _notify_waiters(self, states: Iterable[ReplicaState] = ReplicaState) -> None:
+        for state in states:
+            self._scheduled[state].notify()
+
+    async def _write_rows(
+        self, sql: str, rows: list[tuple[Any, ...]], due_states: Iterable[ReplicaState] = ReplicaState
+    ) -> None:
         def write_rows(transaction: Transaction) -> None:
             transaction.execute_many(sql, rows)
-            transaction.on_commit(self._scheduled.notify)
+            transaction.on_commit(lambda: self._notify_waiters(due_states))
 
         if rows:
             await self._database.write(write_rows)
@@ -158,6 +164,7 @@ class ReplicaIndex:
             "INSERT INTO replicas (id, size, site, agent, state, due, partner) VALUES (unhex(?), ?, ?, ?, ?, ?, ?) "
             f"ON CONFLICT DO {on_conflict}",
             [(upload.id, upload.size, upload.site, upload.agent, state, due, UNCHECKED_PARTNER) for upload in uploads],
+            due_states=[state],
         )
 
     async def set_state(self, segment_ids: Iterable[str], state: ReplicaState) -> None:
@@ -169,7 +176,7 @@ class ReplicaIndex:
     def mark_pruned(self, transaction: Transaction, segment_ids: list[str]) -> None:
         sql = f"UPDATE replicas SET state = ?, due = 0 WHERE {_HAS_LISTED_ID}"
         transaction.execute(sql, ReplicaState.PRUNED, encode_list(segment_ids))
-        transaction.on_commit(self._scheduled.notify)
+        transaction.on_commit(self._scheduled[ReplicaState.PRUNED].notify)
 
     async def schedule_checks(self, segment_ids: Iterable[str]) -> None:
         rows = [(self._get_now(), segment_id) for segment_id in segment_ids]
