@@ -79,15 +79,22 @@ class Egress:
     async def handle_list_schemas(self, _principal: Principal, _request: safety.ListSchemas) -> safety.SchemaList:
         return safety.SchemaList.from_settings(self._node.catalog.settings)
 
-    async def handle_list_outbox(self, describe_delay: Callable[[OutboxEntry], str], _principal: Principal, request: safety.ListOutbox) -> safety.OutboxPage:
+    async def handle_list_outbox(
+        self, describe_delay: Callable[[OutboxEntry], str], _principal: Principal, request: safety.ListOutbox
+    ) -> safety.OutboxPage:
         entries = self._outbox.entries
         segment_ids = heapq.nsmallest(PAGE_ENTRY_COUNT, (key for key in entries if key > (request.page_token or "")))
         exposed_ids = self._find_exposed(segment_ids)
         page = [entries[segment_id] for segment_id in segment_ids]
-        segments = [await self._describe_entry(entry, describe_delay(entry), needs_prune=entry.upload.id in exposed_ids) for entry in page]
+        segments = [
+            await self._describe_entry(entry, describe_delay(entry), needs_prune=entry.upload.id in exposed_ids)
+            for entry in page
+        ]
         return safety.OutboxPage(segments, segment_ids[-1] if len(page) == PAGE_ENTRY_COUNT else None)
 
-    async def _describe_entry(self, entry: OutboxEntry, delay_reason: str, *, needs_prune: bool) -> safety.QueuedSegment:
+    async def _describe_entry(
+        self, entry: OutboxEntry, delay_reason: str, *, needs_prune: bool
+    ) -> safety.QueuedSegment:
         upload, task, hold_reason = entry.upload, None, None
         if header := await self._node.environment.run_blocking(lambda: self._read_header(upload.id)):
             task = header.task
@@ -96,7 +103,9 @@ class Egress:
             except SchemaMismatchError as error:
                 hold_reason = str(error)
         agent_names = sorted(entry.agent_names)
-        return safety.QueuedSegment(upload.id, task, upload.size, agent_names, entry.time, needs_prune, hold_reason, hold_reason or delay_reason)
+        return safety.QueuedSegment(
+            upload.id, task, upload.size, agent_names, entry.time, needs_prune, hold_reason, hold_reason or delay_reason
+        )
 
     def _read_header(self, segment_id: str) -> SegmentHeader | None:
         if file := self._node.durable_files.volume.open_file(segment_id):

@@ -87,7 +87,11 @@ class Site(Node):
             agent.Flush: Route(AGENTS, self.outbox.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
             safety.ListSchemas: Route(AGENTS, self.egress.handle_list_schemas),
-            safety.ListOutbox: Route(AGENTS, functools.partial(self.egress.handle_list_outbox, self.uploader.describe_delay), needs_readiness=False),
+            safety.ListOutbox: Route(
+                AGENTS,
+                functools.partial(self.egress.handle_list_outbox, self.uploader.describe_delay),
+                needs_readiness=False,
+            ),
             safety.DiscardOutbox: Route(AGENTS, self.egress.handle_discard, needs_readiness=False),
             safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
             reader.LocateSegment: Route(AGENTS, self.reader_requests.handle_locate),
