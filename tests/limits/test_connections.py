@@ -11,6 +11,7 @@ import pytest
 from replayhub.deployment.config import parse_address
 from replayhub.transport import connection_limits
 from replayhub.transport.connection_limits import Connection, ConnectionLimiter, select_excess
+from replayhub.transport.descriptors import IP_MINTTL
 from tests.harness import publish_saved, wait_until
 from tests.monitoring.scraping import open_connection
 
@@ -67,6 +68,18 @@ def test_hub_serves_others_despite_more_connections_than_descriptors(shared_netw
     assert "Too many open files" not in log
 
 
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="Needs IPv6.")
+def test_connection_to_an_ipv6_listener_is_identified(start_network):
+    hub = start_network(2, 1).hubs[0]
+    hub.restart("--listen", f"[::ffff:127.0.0.1]:{hub.channel.url.rpartition(':')[2]}")
+    resource.prlimit(hub.process.pid, resource.RLIMIT_NOFILE, (DESCRIPTOR_LIMIT, DESCRIPTOR_LIMIT))
+    with contextlib.ExitStack() as stack:
+        identified = stack.enter_context(open_socket(hub.channel, "valid_token"))
+        sockets = [stack.enter_context(open_socket(hub.channel, "no_handshake")) for _ in range(200)]
+        wait_until(lambda: count_open(sockets) <= MAX_ANONYMOUS_COUNT)
+        assert count_open([identified]) == 1
+
+
 def test_stated_limits_are_exact():
     names = [None] * 1025 + ["site-1"] * 8192 + ["site-2"]
     connections = {str(index): Connection(0.0, name) for index, name in enumerate(names)}
@@ -93,3 +106,35 @@ def test_only_anonymous_connections_time_out(monkeypatch):
     ):
         asyncio.run(run_limiter())
         assert count_open([identified]) == 1
+
+
+def test_listener_is_paused_until_a_burst_is_closed(monkeypatch):
+    monkeypatch.setattr(connection_limits, "MAX_CONNECTION_COUNT", 80)
+
+    def is_accepting():
+        with contextlib.suppress(TimeoutError), socket.create_connection(listener.getsockname(), 0.2):
+            return True
+        return False
+
+    async def run_limiter():
+        task = asyncio.create_task(ConnectionLimiter().enforce_limits(listener.getsockname()[1]))
+        await asyncio.sleep(0)
+        await asyncio.to_thread(wait_until, is_accepting)
+        with contextlib.ExitStack() as burst:
+            for _ in range(200):
+                burst.enter_context(socket.create_connection(listener.getsockname()))
+                burst.enter_context(listener.accept()[0])
+            await asyncio.to_thread(wait_until, lambda: listener.getsockopt(socket.IPPROTO_IP, IP_MINTTL))
+            assert not is_accepting()
+        await asyncio.to_thread(wait_until, is_accepting)
+        task.cancel()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        asyncio.run(run_limiter())
+
+
+def test_hub_exits_with_a_remedy_when_it_has_no_descriptor(start_network):
+    hub = start_network(2, 1).hubs[0]
+    resource.prlimit(hub.process.pid, resource.RLIMIT_NOFILE, (16, 16))
+    assert hub.process.wait(60) == 1
+    assert "Raise their limit, which is 16" in hub.log_path.read_text()

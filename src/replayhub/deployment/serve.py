@@ -160,7 +160,8 @@ class _NodeProcess:
 
         if os.environ.get(PARENT_PIPE_VARIABLE):
             loop.add_reader(sys.stdin, handle_parent_exit)
-        endpoint = Endpoint(*parse_address(listen), self._directory.certificate_path, self._directory.key_path)
+        host, port = parse_address(listen)
+        endpoint = Endpoint(host, port, self._directory.certificate_path, self._directory.key_path)
         while not stop_requested.is_set():
             try:
                 with self._open_environment() as environment:
@@ -169,6 +170,7 @@ class _NodeProcess:
                     renewer = renewal.CredentialRenewer(node, self._directory, self._dialer, endpoint)
                     async with node.run(), endpoint.serve(application, thread_count):
                         logger.info("%s is listening on %s.", node.name, listen)
+                        node.start_task(application.connections.enforce_limits(port))
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         node.start_task(repeat_forever(renewer.check_credentials, renewal.CHECK_INTERVAL_SECONDS))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.

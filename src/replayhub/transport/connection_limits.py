@@ -1,7 +1,8 @@
 """Bounds a node's inbound connections, and so their file descriptors and buffers.
 
 Granian accepts without limit and reports neither opened nor closed connections. So the limiter scans this process's
-descriptors and shuts the excess sockets down, upon which Granian closes them (journal/connection-limit.md).
+descriptors and shuts the excess sockets down, upon which Granian closes them. Granian can accept faster than that,
+so the listeners are paused during a burst (journal/connection-limit.md).
 """
 
 import asyncio
@@ -11,11 +12,17 @@ import os
 import resource
 import socket
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from typing import NoReturn
 
 from replayhub.concurrency import get_time
+from replayhub.transport.descriptors import (
+    borrow_sockets,
+    get_remote_address,
+    has_free_descriptor_below,
+    list_descriptors,
+    set_paused,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +59,7 @@ def select_excess(connections: dict[str, Connection], max_count: int) -> list[st
 class ConnectionLimiter:
     def __init__(self) -> None:
         self._connections: dict[str, Connection] = {}  # By remote address, in Granian's notation.
+        self._retained_count = MAX_UNSCANNED_COUNT  # The descriptors of any kind that the last scan left open.
         self._next_log_time = 0.0
 
     def is_anonymous(self, address: str) -> bool:
@@ -64,77 +72,55 @@ class ConnectionLimiter:
     async def enforce_limits(self, port: int) -> NoReturn:
         """Scan periodically, and early if descriptors are being allocated quickly."""
         while True:
-            threshold = self._close_excess(port) + MAX_UNSCANNED_COUNT
-            next_scan_time = get_time() + SCAN_INTERVAL_SECONDS
+            descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+            max_count = min(MAX_CONNECTION_COUNT, descriptor_limit // 2)
+            try:
+                descriptors = list_descriptors()
+            except OSError as error:
+                # Granian closes no handshake while `accept` fails, and an orderly shutdown needs descriptors too.
+                # Whatever was acknowledged is already durable.
+                message = "Exiting, because the open files cannot be listed: %s. Raise their limit, which is %d."
+                logger.critical(message, error.strerror, descriptor_limit)
+                os._exit(1)
+            is_paused = len(descriptors) > self._retained_count + max_count * ANONYMOUS_FRACTION
+            self._close_excess(self._scan_sockets(descriptors, port, is_paused=is_paused), port, max_count)
+            next_scan_time = get_time() + (0.0 if is_paused else SCAN_INTERVAL_SECONDS)
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-            while get_time() < next_scan_time and _has_free_descriptor_below(threshold):  # noqa: ASYNC110
+            while get_time() < next_scan_time and has_free_descriptor_below(self._retained_count + MAX_UNSCANNED_COUNT):
                 await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
-    def _close_excess(self, port: int) -> int:
-        """Return the number of descriptors that stay open."""
-        now, descriptors = get_time(), _list_descriptors()
-        accepted = {address: number for number in descriptors if (address := _get_remote_address(number, port))}
-        connections = {address: value for address, value in self._connections.items() if address in accepted}
-        connections |= {address: Connection(now) for address in accepted if address not in connections}
-        self._connections = connections
-        max_count = min(MAX_CONNECTION_COUNT, _get_descriptor_limit() // 2)
-        excess = select_excess(connections, max_count)
+    def _scan_sockets(self, descriptors: list[int], port: int, *, is_paused: bool) -> dict[str, int]:
+        """Pause or resume the listeners, and return the descriptor of each connection."""
+        accepted: dict[str, int] = {}
+        self._retained_count = len(descriptors)
+        for borrowed in borrow_sockets(descriptors, port):
+            self._retained_count -= 1
+            with contextlib.suppress(OSError):
+                if borrowed.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+                    set_paused(borrowed, is_paused=is_paused)
+                    continue
+                accepted[address := get_remote_address(borrowed)] = borrowed.fileno()
+                if address not in self._connections:
+                    self._connections[address] = Connection(get_time())
+                    set_paused(borrowed, is_paused=False)
+        self._connections = {address: value for address, value in self._connections.items() if address in accepted}
+        return accepted
+
+    def _close_excess(self, accepted: dict[str, int], port: int, max_count: int) -> None:
+        now, excess = get_time(), select_excess(self._connections, max_count)
         if excess and now >= self._next_log_time:
             self._next_log_time = now + LOG_INTERVAL_SECONDS
             message = "Closing %d connections, such as from %s. The limit is %d with a valid token, and %d without."
             logger.warning(message, len(excess), excess[0], max_count, max_count * ANONYMOUS_FRACTION)
         closing = set(excess) | {
             address
-            for address, connection in connections.items()
+            for address, connection in self._connections.items()
             if connection.client_name is None and now - connection.last_use_time > ANONYMOUS_TIMEOUT_SECONDS
         }
-        for address in closing:
+        self._retained_count += len(accepted) - len(closing)
+        for borrowed in borrow_sockets([accepted[address] for address in closing], port):
             # Another thread can reuse the descriptor's number even after this second check. `shutdown` has no effect on
             # a file, and on another connection it is a network failure, which every client retries.
-            if _get_remote_address(accepted[address], port) == address:
-                with contextlib.suppress(OSError), _borrow_socket(accepted[address]) as borrowed:
+            with contextlib.suppress(OSError):
+                if get_remote_address(borrowed) in closing:
                     borrowed.shutdown(socket.SHUT_RDWR)
-        return len(descriptors) - len(closing)
-
-
-def _get_descriptor_limit() -> int:
-    return resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-
-
-def _has_free_descriptor_below(threshold: int) -> bool:
-    """Take constant time: the kernel allocates the lowest free number."""
-    try:
-        descriptor = os.eventfd(0)
-    except OSError:
-        return False
-    os.close(descriptor)
-    return descriptor < threshold
-
-
-def _list_descriptors() -> Sequence[int]:
-    try:
-        return [int(name) for name in os.listdir("/proc/self/fd")]  # noqa: PTH208
-    except OSError:  # The listing itself needs a free descriptor.
-        return range(_get_descriptor_limit())
-
-
-@contextlib.contextmanager
-def _borrow_socket(descriptor: int) -> Iterator[socket.socket]:
-    """Use no duplicate, because closing a duplicate of the catalog's descriptor would release SQLite's locks."""
-    borrowed = socket.socket(fileno=descriptor)
-    try:
-        yield borrowed
-    finally:
-        borrowed.detach()
-
-
-def _get_remote_address(descriptor: int, port: int) -> str | None:
-    """Return None unless `descriptor` is a connection that was accepted on `port`."""
-    with contextlib.suppress(OSError), _borrow_socket(descriptor) as borrowed:
-        if borrowed.family in {socket.AF_INET, socket.AF_INET6} and borrowed.getsockname()[1] == port:
-            match borrowed.getpeername():
-                case host, remote_port:
-                    return f"{host}:{remote_port}"
-                case host, remote_port, _, scope_id:
-                    return f"[{host}%{scope_id}]:{remote_port}" if scope_id else f"[{host}]:{remote_port}"
-    return None

@@ -17,7 +17,6 @@ from granian.constants import HTTPModes, SSLProtocols
 from granian.http import HTTP1Settings
 from granian.server.embed.asyncio import Server
 
-from replayhub.concurrency import cancel_tasks
 from replayhub.config_files import read_text
 from replayhub.errors import ConfigurationError
 from replayhub.transport.application import Application
@@ -38,7 +37,8 @@ class Endpoint:
         self._servers: dict[Server, asyncio.Task[None]] = {}
         try:
             family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-            socket.create_server(address, family=family).close()  # SO_REUSEPORT would share a port that is in use.
+            # SO_REUSEPORT would share a port that is in use. Granian's IPv6 sockets also accept IPv4.
+            socket.create_server(address, family=family, dualstack_ipv6=family == socket.AF_INET6).close()
         except OSError as error:
             raise ConfigurationError(f"Cannot listen on {host}:{port}: {error.strerror}. Change 'listen'.") from error
         self._ip_address = str(address[0])
@@ -47,12 +47,10 @@ class Endpoint:
     async def serve(self, application: Application, thread_count: int) -> AsyncIterator[None]:
         """Serve until the context exits. Then give the transfers in progress time to finish."""
         self._start_servers([application] * thread_count)
-        limiter_task = asyncio.create_task(application.connections.enforce_limits(self._port))
         try:
             yield
             await application.drain_transfers(DRAIN_TIMEOUT_SECONDS)
         finally:
-            await cancel_tasks([limiter_task])
             await self._stop_servers(list(self._servers))
             await application.cancel_requests()
 

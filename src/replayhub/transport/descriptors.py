@@ -1,0 +1,56 @@
+"""Finds and controls the sockets that a native library has opened in this process."""
+
+import contextlib
+import os
+import socket
+from collections.abc import Iterable, Iterator
+
+IP_MINTTL = 21
+IPV6_MINHOPCOUNT = 73
+MAX_TTL = 255
+
+
+def has_free_descriptor_below(threshold: int) -> bool:
+    """Take constant time: the kernel allocates the lowest free number."""
+    try:
+        descriptor = os.eventfd(0)
+    except OSError:
+        return False
+    os.close(descriptor)
+    return descriptor < threshold
+
+
+def list_descriptors() -> list[int]:
+    return [int(name) for name in os.listdir("/proc/self/fd")]  # noqa: PTH208
+
+
+def borrow_sockets(descriptors: Iterable[int], port: int) -> Iterator[socket.socket]:
+    """Yield the sockets among `descriptors` whose local port is `port`. Each is valid until the next is requested.
+
+    Nothing is duplicated, because closing a duplicate of the catalog's descriptor would release SQLite's locks. So the
+    owner can close a socket meanwhile, and any call on it can raise OSError.
+    """
+    for descriptor in descriptors:
+        with contextlib.suppress(OSError):
+            borrowed = socket.socket(fileno=descriptor)
+            try:
+                if borrowed.getsockname()[1:2] == (port,):
+                    yield borrowed
+            finally:
+                borrowed.detach()
+
+
+def get_remote_address(connection: socket.socket) -> str:
+    """Use the notation of Granian's `scope.client`."""
+    host, port, *ipv6_fields = connection.getpeername()
+    if not ipv6_fields:
+        return f"{host}:{port}"
+    return f"[{host}%{ipv6_fields[1]}]:{port}" if ipv6_fields[1] else f"[{host}]:{port}"
+
+
+def set_paused(target: socket.socket, *, is_paused: bool) -> None:
+    """Have the kernel drop the packets for `target`. Clients retransmit them. Accepted sockets inherit the setting."""
+    min_ttl = MAX_TTL if is_paused else 0
+    target.setsockopt(socket.IPPROTO_IP, IP_MINTTL, min_ttl)
+    if target.family == socket.AF_INET6:
+        target.setsockopt(socket.IPPROTO_IPV6, IPV6_MINHOPCOUNT, min_ttl)
