@@ -29,6 +29,7 @@ class DiscardHandler(socketserver.BaseRequestHandler):
 class ProbeServer(socketserver.ThreadingTCPServer):
     allow_reuse_address = True
     daemon_threads = True
+    request_queue_size = socket.SOMAXCONN
 
 
 def get_listen_address(host: str, port: int) -> tuple[str, int]:

@@ -33,8 +33,8 @@ from replayhub.transport.messages.admin import PruneSegments
 AGENT_COUNT = 150
 SITE_COUNT = 40
 SLOW_CLIENT_COUNT = 20
-REFERENCE_STREAM_COUNT = 40
-REFERENCE_SECONDS = 15.0
+REFERENCE_STREAM_COUNTS = (16, 40, 150)  # The best counts: few streams may not fill a link, and many cause loss.
+REFERENCE_SECONDS = 8.0
 CREDENTIAL_COUNT = AGENT_COUNT + SLOW_CLIENT_COUNT + 1
 UPLOAD_PAUSE_SECONDS = 0.5  # With the probe's two sizes, about the upload rate of the whole network at this one hub.
 
@@ -66,8 +66,9 @@ class Storm:
         segment_ids = self.upload_missed_segments()
         idle = probe_idle_uploads(self._sites[-1], self._hub, self.duration_seconds, UPLOAD_PAUSE_SECONDS)
         with serve_probes(LOOPBACK_HOST, 0, EndlessStreamHandler) as port:
-            reference_rate = sum(self.run_plain_streams((LOOPBACK_HOST, port))) / REFERENCE_SECONDS
-        report_figure(f"{REFERENCE_STREAM_COUNT} plain TCP streams", reference_rate / 1e6, "MB/s")
+            for stream_count in REFERENCE_STREAM_COUNTS:
+                byte_count = sum(self.run_plain_streams((LOOPBACK_HOST, port), stream_count))
+                report_figure(f"{stream_count} plain TCP streams", byte_count / REFERENCE_SECONDS / 1e6, "MB/s")
         for name, run_load in (("clients", self.run_clients), ("sites", self.run_agents)):
             if name == "sites":
                 self.start_sites()
@@ -120,9 +121,10 @@ class Storm:
         for future in futures:
             future.result()
 
-    def run_plain_streams(self, address: tuple[str, int]) -> list[int]:
-        end_time, indices = time.time() + REFERENCE_SECONDS, range(REFERENCE_STREAM_COUNT)[self._host_slice]
+    def run_plain_streams(self, address: tuple[str, int], stream_count: int) -> list[int]:
+        end_time, indices = time.time() + REFERENCE_SECONDS, range(stream_count)[self._host_slice]
         futures = [self.pool.submit(receive_stream, address, end_time) for _ in indices]
+        time.sleep(REFERENCE_SECONDS)  # A host without a stream keeps to the schedule too.
         return [future.result() for future in futures]
 
     def run_clients(self, segment_ids: list[str], seconds: float) -> list[int]:

@@ -28,6 +28,7 @@ from replayhub.store.data_directory import initialize_data_directory
 from replayhub.transport.messages.status import ListSegments
 
 REFERENCE_PORT = 7399
+REFERENCE_PHASE_SECONDS = len(storm.REFERENCE_STREAM_COUNTS) * (storm.REFERENCE_SECONDS + 1)
 
 
 class Schedule(NamedTuple):
@@ -46,7 +47,7 @@ class StormHost:
         self._load, self._clock, self._pause_seconds = load, clock, pause_seconds
         self._hub = load.network.list_nodes("hub")[0]
         idle_time, period_seconds = pause_seconds + upload_seconds, load.duration_seconds + pause_seconds
-        clients_time = idle_time + period_seconds + storm.REFERENCE_SECONDS + pause_seconds
+        clients_time = idle_time + period_seconds + REFERENCE_PHASE_SECONDS + pause_seconds
         storm_times = (clients_time + index * period_seconds for index in range(3))
         self._schedule = Schedule(pause_seconds, idle_time, idle_time + period_seconds, *storm_times)
         self._reference_address = urllib.parse.urlsplit(self._hub.create_channel().url).hostname, REFERENCE_PORT
@@ -60,7 +61,7 @@ class StormHost:
 
     def _run_restarted_hub(self) -> None:
         with serve_probes(*self._reference_address, EndlessStreamHandler):
-            self._clock.sleep_until(self._schedule.reference_time + storm.REFERENCE_SECONDS)
+            self._clock.sleep_until(self._schedule.reference_time + REFERENCE_PHASE_SECONDS)
         for phase, restart_time in self._restart_times.items():
             self._wait_for_step(restart_time)
             self._hub.kill()
@@ -89,7 +90,9 @@ class StormHost:
         entries = iterate_segments(self._hub.create_channel().call, ListSegments())
         segment_ids = [entry.id for entry in entries if entry.task == storm_load.TASK]
         require(len(segment_ids) == load.missed_count, "a listing of every missed segment")
-        self._report_rates("reference", load.run_plain_streams(self._reference_address), storm.REFERENCE_SECONDS)
+        for stream_count in storm.REFERENCE_STREAM_COUNTS:
+            byte_counts = load.run_plain_streams(self._reference_address, stream_count)
+            self._report_rates(f"{stream_count} plain TCP streams", byte_counts, storm.REFERENCE_SECONDS)
         for phase, run_load in (("clients", load.run_clients), ("sites", load.run_agents)):
             if phase == "sites":
                 self._clock.sleep_until(self._schedule.sites_time - self._pause_seconds / 2)
