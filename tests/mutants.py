@@ -60,7 +60,7 @@ MUTANTS = {
     "R6-hash": Mutant(
         "A hub vouches for a replica without hashing it",
         "hub/replicas.py",
-        " if await self.verify_replica(item)]",
+        " if await self.verify_replica(item, from_disk=True)]",
         "]",
     ),
     "R7": Mutant(

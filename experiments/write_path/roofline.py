@@ -8,8 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from replayhub.store.blocks import BLOCK_BYTES
 from replayhub.store.disk import sync_path
-from replayhub.store.files import WRITE_BATCH_BYTES
 
 FILE_BYTES = 40_001_536  # A multiple of the block size.
 COPY_COUNT = 3
@@ -18,9 +18,9 @@ SAMPLE_COUNT = 15
 
 def write_durably(path: Path, data: memoryview, flags: int) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | flags)
-    for offset in range(0, len(data), WRITE_BATCH_BYTES):
-        os.write(descriptor, data[offset : offset + WRITE_BATCH_BYTES])
-        os.posix_fadvise(descriptor, offset, WRITE_BATCH_BYTES, os.POSIX_FADV_DONTNEED)
+    for offset in range(0, len(data), BLOCK_BYTES):
+        os.write(descriptor, data[offset : offset + BLOCK_BYTES])
+        os.posix_fadvise(descriptor, offset, BLOCK_BYTES, os.POSIX_FADV_DONTNEED)
     os.fsync(descriptor)
     os.close(descriptor)
     sync_path(path.parent)

@@ -68,10 +68,11 @@ class SimulatedFile:
     def close(self):
         pass
 
-    def append(self, data):
+    def write(self, offset, data):
         if self._volume.disk.is_full:
             raise StorageFullError("The simulated disk is full.")
-        self._inode.data += data
+        previous = self._inode.data
+        self._inode.data = b"".join([previous[:offset].ljust(offset, b"\0"), data, previous[offset + len(data) :]])
 
     def duplicate(self):
         return self

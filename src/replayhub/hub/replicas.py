@@ -179,17 +179,17 @@ class ReplicaStore:
         ]
 
     async def vouch(self, segment_ids: Iterable[str]) -> list[str]:
-        verified_ids = [item for item in self.list_held(segment_ids) if await self.verify_replica(item)]
+        verified_ids = [item for item in self.list_held(segment_ids) if await self.verify_replica(item, from_disk=True)]
         await self._files.run_blocking(lambda: self._volume.sync_names(verified_ids))
         # R6: a marked replica is never vouched for, so two hubs that evict concurrently cannot count each other.
         return self.list_held(verified_ids)
 
-    async def verify_replica(self, segment_id: str) -> SegmentHeader | None:
+    async def verify_replica(self, segment_id: str, *, from_disk: bool = False) -> SegmentHeader | None:
         """Hash a replica, and return its header if it is good. Otherwise quarantine it and schedule its repair."""
         async with self._locks.hold(segment_id):
             if self.index.get_state(segment_id) != ReplicaState.HELD and not self._volume.get_status(segment_id):
                 return None
-            header = await self._files.verify_file(segment_id)
+            header = await self._files.verify_file(segment_id, from_disk=from_disk)
             if header is None:
                 # A crash during an upload or an eviction also leaves a row without a file. Neither counted as a copy.
                 logger.warning("The replica of %s is missing or damaged, and will be fetched again.", segment_id)

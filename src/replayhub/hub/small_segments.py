@@ -40,7 +40,7 @@ def write_intact(volume: Volume, contents: Mapping[str, bytes]) -> list[str]:
     intact_ids = [segment_id for segment_id, content in contents.items() if _is_intact(segment_id, content)]
     for segment_id in intact_ids:
         with contextlib.closing(volume.create_temporary_file()) as file:
-            file.append(contents[segment_id])
+            file.write(0, contents[segment_id])
             file.sync()
             file.publish(segment_id)
     volume.sync_names(intact_ids)

@@ -23,10 +23,13 @@ class SegmentVerifier:
         self._prefix = bytearray()
         self._bool_ranges: list[tuple[int, int]] = []
 
+    def check_length(self, received_bytes: int) -> None:
+        if received_bytes > self._size:
+            raise HashMismatchError(f"Segment {self._segment_id} has more than the declared {self._size} bytes.")
+
     def update(self, chunk: bytes | bytearray | memoryview) -> None:
         view, start, stop = memoryview(chunk), self._offset, self._offset + len(chunk)
-        if stop > self._size:
-            raise HashMismatchError(f"Segment {self._segment_id} has more than the declared {self._size} bytes.")
+        self.check_length(stop)
         if self.header is None:
             self._prefix += view[:MAX_HEADER_BYTES]
             self._parse_header()

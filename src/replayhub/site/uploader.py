@@ -114,11 +114,11 @@ class Uploader:
     @contextlib.contextmanager
     def _open_entry(self, segment_id: str) -> Iterator[ChunkReader]:
         files = self._node.durable_files
-        file = files.volume.open_file(segment_id)
+        file = files.volume.open_uncached(segment_id)
         if file is None:
             raise UnavailableError("Its outbox file is missing.")
         with contextlib.closing(file):
-            yield functools.partial(files.read_chunks, file)
+            yield functools.partial(files.read_chunks, file, chunk_bytes=UPLOAD_CHUNK_BYTES)
 
     async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
         def start_transmission(start: int, stop: int) -> AsyncGenerator[Chunk, None]:

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import fcntl
 import io
 import mmap
 import os
@@ -13,9 +14,11 @@ from typing import Self
 
 from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.names import is_segment_id
+from replayhub.store.blocks import BLOCK_BYTES, allocate_block, slice_block
 from replayhub.store.volume import QUARANTINE, Chunk, FileStatus
 
 MAX_QUARANTINED_FILE_COUNT = 100
+READ_AHEAD_BYTES = 8 * 1024 * 1024
 
 
 @contextlib.contextmanager
@@ -37,13 +40,24 @@ def sync_path(path: str | Path) -> None:
         os.close(descriptor)
 
 
+def open_direct(path: str | Path, flags: int) -> int:
+    """Open a file with O_DIRECT. Offsets, lengths and buffers must then be page-aligned."""
+    descriptor = os.open(path, flags)
+    with contextlib.suppress(OSError):  # Some file systems have only buffered I/O, such as tmpfs before Linux 6.6.
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+    return descriptor
+
+
 class DiskFile:
     def __init__(self, file: io.FileIO) -> None:
         self._file = file
         self.size = os.fstat(file.fileno()).st_size
+        # Linux would read ahead in the caller of `read_cached`, which is the event loop. `read` does it instead.
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
 
     @translate_os_errors()
     def read(self, offset: int, length: int) -> Chunk:
+        os.posix_fadvise(self._file.fileno(), offset, READ_AHEAD_BYTES, os.POSIX_FADV_WILLNEED)
         return os.pread(self._file.fileno(), length, offset)
 
     def read_cached(self, offset: int, length: int) -> Chunk | None:
@@ -59,17 +73,16 @@ class DiskFile:
 
 
 class UncachedFile(DiskFile):
-    """Reads with O_DIRECT, for which Linux first writes dirty pages. Offsets and lengths must be page-aligned."""
-
-    def __init__(self, file: io.FileIO) -> None:
-        super().__init__(file)
-        self._buffer = memoryview(b"")
+    """Reads a file from `open_direct`. Linux first writes any dirty pages."""
 
     @translate_os_errors()
     def read(self, offset: int, length: int) -> Chunk:
-        if len(self._buffer) != length:
-            self._buffer = memoryview(mmap.mmap(-1, length, mmap.MAP_PRIVATE))
-        return self._buffer[: os.preadv(self._file.fileno(), [self._buffer], offset)]
+        block, skipped_bytes = allocate_block(), offset % mmap.PAGESIZE
+        read_bytes = os.preadv(self._file.fileno(), [block], offset - skipped_bytes)
+        return slice_block(block[:read_bytes], skipped_bytes, length)
+
+    def read_cached(self, offset: int, length: int) -> None:
+        return None
 
 
 class DiskTemporaryFile(DiskFile):
@@ -79,20 +92,23 @@ class DiskTemporaryFile(DiskFile):
         os.fchmod(descriptor, 0o640)  # Agents in the site's group map the file.
         self._volume = volume
         self._temporary_path: Path | None = Path(path)
+        self._descriptor_path = f"/proc/self/fd/{descriptor}"  # Unlike `path`, it is valid during and after `publish`.
 
     @translate_os_errors()
-    def append(self, data: bytes) -> None:
-        start, remaining = self.size, memoryview(data)
-        self.size += len(data)
-        while remaining:
-            remaining = remaining[self._file.write(remaining) :]
-        if self._volume.is_durable:
-            # Starts writeback, so that the final fsync has little left to do. Dirty pages stay in the page cache.
-            os.posix_fadvise(self._file.fileno(), start, self.size - start, os.POSIX_FADV_DONTNEED)
+    def write(self, offset: int, data: Chunk) -> None:
+        written_bytes = 0
+        if self._volume.is_durable and isinstance(data, memoryview) and len(data) == BLOCK_BYTES:
+            # The block must reach the disk anyway, and filling the page cache would cost more than the write.
+            with io.FileIO(self._descriptor_path, "r+", opener=open_direct) as file:
+                written_bytes = os.pwrite(file.fileno(), data, offset)
+        while written_bytes < len(data):
+            written_bytes += os.pwrite(self._file.fileno(), memoryview(data)[written_bytes:], offset + written_bytes)
 
     @translate_os_errors()
     def duplicate(self) -> DiskFile:
-        return DiskFile(io.FileIO(os.dup(self._file.fileno())))
+        if self._volume.is_durable:  # A buffered read beside direct writes could leave stale pages in the page cache.
+            return UncachedFile(io.FileIO(self._descriptor_path, opener=open_direct))
+        return DiskFile(io.FileIO(self._descriptor_path))
 
     @translate_os_errors()
     def sync(self) -> None:
@@ -152,7 +168,7 @@ class DiskVolume:
     @translate_os_errors()
     def open_uncached(self, segment_id: str) -> UncachedFile | None:
         try:
-            return UncachedFile(io.FileIO(os.open(self.get_path(segment_id), os.O_RDONLY | os.O_DIRECT)))
+            return UncachedFile(io.FileIO(self.get_path(segment_id), opener=open_direct))
         except FileNotFoundError:
             return None
 

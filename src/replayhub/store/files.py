@@ -3,18 +3,20 @@
 import asyncio
 import contextlib
 import functools
+import math
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Iterator
 
-from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all
+from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all, get_time
 from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
+from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT, BlockWriter, get_block_stop
 from replayhub.store.volume import Chunk, ReadableFile, TemporaryFile, Volume
 
 READ_CHUNK_BYTES = 256 * 1024
-UPLOAD_CHUNK_BYTES = 2 * 1024 * 1024  # Each costs a round trip between the event loop and the HTTP client's threads.
-WRITE_BATCH_BYTES = 1024 * 1024
-VERIFY_CHUNK_BYTES = 2 * 1024 * 1024
+UPLOAD_CHUNK_BYTES = BLOCK_BYTES  # Each costs a round trip between the event loop and the HTTP client's threads.
+MAX_TRANSFER_BLOCK_COUNT = 8
+MAX_BATCH_SECONDS = 0.05  # On a slow link, followers do not wait for a full block.
 CATALOG_RESERVE_BYTES = 64 * 1024 * 1024
 """Segments never take the last free bytes of a disk, so that the catalog can still sync and prune."""
 
@@ -26,6 +28,11 @@ class SegmentFiles:
         self.volume = volume
         self.run_blocking = run_blocking
         self.incoming_bytes = 0
+        self._incoming_count = 0
+
+    def get_block_allowance(self) -> int:
+        """Return how many blocks of memory each incoming segment may hold now."""
+        return min(MAX_TRANSFER_BLOCK_COUNT, math.ceil(SHARED_BLOCK_COUNT / self._incoming_count))
 
     def get_spare_bytes(self) -> int:
         return self.volume.get_free_bytes() - self.incoming_bytes - CATALOG_RESERVE_BYTES
@@ -39,6 +46,7 @@ class SegmentFiles:
                 f"The segment needs {size} bytes, but the disk has {max(0, spare_bytes)} to spare. Free disk space."
             )
         self.incoming_bytes += size
+        self._incoming_count += 1
         created: list[TemporaryFile] = []  # Filled by the thread, so that a cancelled creation is cleaned up too.
         try:
             await self.run_blocking(lambda: created.append(self.volume.create_temporary_file()))
@@ -46,6 +54,7 @@ class SegmentFiles:
                 yield incoming
         finally:
             self.incoming_bytes -= size
+            self._incoming_count -= 1
             if created:
                 await self.run_blocking(created[0].close)
 
@@ -69,11 +78,11 @@ class SegmentFiles:
             return None
 
         def hash_chunk(offset: int) -> None:
-            verifier.update(file.read(offset, VERIFY_CHUNK_BYTES))
+            verifier.update(file.read(offset, BLOCK_BYTES))
 
         try:
             verifier = SegmentVerifier(segment_id, file.size)
-            for offset in range(0, file.size, VERIFY_CHUNK_BYTES):
+            for offset in range(0, file.size, BLOCK_BYTES):
                 await self.run_blocking(functools.partial(hash_chunk, offset))
             return verifier.finish()
         except (InvalidRequestError, UnavailableError):
@@ -94,9 +103,11 @@ class IncomingSegment:
         self._files = files
         self._file = file
         self._verifier = verifier
-        self._batch: list[Chunk] = []  # Received, and not written yet.
+        self._writer = BlockWriter(file, size, files.run_blocking, files.get_block_allowance)
+        self._batch: list[memoryview] = []  # Received, and not in a block yet.
         self._batch_offset = 0
-        self._written_bytes = 0
+        self._batch_deadline = -math.inf
+        self._hashing: asyncio.Task[None] | None = None
         self._readable_bytes = 0
         self._is_closed = False
         self._progress = Signal()
@@ -104,10 +115,13 @@ class IncomingSegment:
     @property
     def is_resumable(self) -> bool:
         """Whether bytes are missing and no write has failed."""
-        return self._written_bytes == self._batch_offset and self.received_bytes < self.size
+        return self.received_bytes < self.size and not self._writer.has_failed
 
     def close(self) -> None:
         self._is_closed = True
+        self._writer.release_blocks()
+        if self._writer.has_failed:
+            self._readable_bytes = 0  # The file has a hole.
         self._progress.notify()
 
     async def wait_until_closed(self) -> None:
@@ -118,50 +132,56 @@ class IncomingSegment:
         return self._verifier.finish()
 
     async def receive(self, chunks: AsyncIterable[Chunk]) -> None:
-        """Write and verify `chunks`. One batch is hashed and written while the next one arrives.
+        """Verify and write `chunks`. Receiving, hashing, writing and the followers' reads all overlap.
 
         After an interruption, another call may continue at `received_bytes` if `is_resumable`.
         """
-        write: asyncio.Task[None] | None = None
         try:
+            await self._submit_batch()
             async for chunk in chunks:
-                self._batch.append(chunk)
-                self.received_bytes += len(chunk)
-                if self.received_bytes - self._batch_offset >= WRITE_BATCH_BYTES:
-                    if write:
-                        await defer_cancellation(write)
-                    write = self._start_write(retained_bytes=self.received_bytes % WRITE_BATCH_BYTES)
+                self._verifier.check_length(self.received_bytes + len(chunk))
+                remainder = memoryview(chunk)
+                while remainder:
+                    block_stop = min(self.size, get_block_stop(self.received_bytes))
+                    self._batch.append(part := remainder[: block_stop - self.received_bytes])
+                    self.received_bytes += len(part)
+                    remainder = remainder[len(part) :]
+                    if self.received_bytes == block_stop or get_time() >= self._batch_deadline:
+                        await self._submit_batch()
         finally:
-            if write:
-                await defer_cancellation(write)
-        await defer_cancellation(self._start_write(retained_bytes=0))
+            await defer_cancellation(asyncio.create_task(self._drain_pipeline()))
         self._verifier.finish()
 
-    def _start_write(self, retained_bytes: int) -> "asyncio.Task[None]":
-        """Write the batch except for its last `retained_bytes`, which are in its last chunk.
+    async def _submit_batch(self) -> None:
+        if self._batch:
+            if self._hashing:
+                await asyncio.shield(self._hashing)
+            view = await self._writer.reserve_range(self._batch_offset, self.received_bytes)
+            self._hashing = asyncio.create_task(self._hash_batch(self._batch, view, self._batch_offset))
+            self._batch, self._batch_offset = [], self.received_bytes
+            self._batch_deadline = get_time() + MAX_BATCH_SECONDS
 
-        Linux caches aligned writes in large folios, which makes each later read, mapping and `mincore` cheaper.
-        """
-        batch, self._batch = self._batch, []
-        if retained_bytes:
-            last_chunk = memoryview(batch[-1])
-            batch[-1], self._batch = last_chunk[:-retained_bytes], [last_chunk[-retained_bytes:]]
-        self._batch_offset = self.received_bytes - retained_bytes
-        return asyncio.create_task(self._write_batch(batch, stop=self._batch_offset))
+    async def _hash_batch(self, batch: list[memoryview], view: memoryview, start: int) -> None:
+        def copy_and_hash() -> None:
+            unfilled = view
+            for part in batch:
+                unfilled[: len(part)], unfilled = part, unfilled[len(part) :]
+            self._verifier.update(view)
 
-    async def _write_batch(self, batch: list[Chunk], stop: int) -> None:
-        def hash_and_append() -> None:
-            data = b"".join(batch)  # One copy costs less than reacquiring the GIL twice for each small chunk.
-            self._verifier.update(data)
-            self._file.append(data)
-
-        await self._files.run_blocking(hash_and_append)
-        self._written_bytes = stop
+        await self._files.run_blocking(copy_and_hash)
+        self._writer.commit_range(start, stop := start + len(view))
         if stop == self.size:
             self._verifier.finish()  # R7: a follower gets the last bytes only if the whole segment is correct.
         if self._verifier.header:
             self._readable_bytes = stop
             self._progress.notify()
+
+    async def _drain_pipeline(self) -> None:
+        try:
+            if self._hashing:
+                await self._hashing
+        finally:
+            await self._writer.wait_for_writes()
 
     async def wait_until_readable(self, offset: int) -> None:
         """Wait for the byte at `offset`. None is readable before the header has been validated."""
@@ -176,9 +196,13 @@ class IncomingSegment:
         async def follow_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             while start < stop:
                 await self.wait_until_readable(start)
-                async for chunk in self._files.read_chunks(file, start, min(stop, self._readable_bytes), chunk_bytes):
-                    start += len(chunk)
+                end = min(stop, self._readable_bytes, get_block_stop(start), start + chunk_bytes)
+                if (chunk := self._writer.read_range(start, end)) is not None:
                     yield chunk
+                else:
+                    async for chunk in self._files.read_chunks(file, start, end, chunk_bytes):
+                        yield chunk
+                start = end
 
         if self._is_closed:
             raise UnavailableError(f"The transfer of segment {self.id} has ended.")

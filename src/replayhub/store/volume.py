@@ -21,7 +21,8 @@ class FileStatus(NamedTuple):
 class ReadableFile(Protocol):
     size: int
 
-    def read(self, offset: int, length: int) -> Chunk: ...
+    def read(self, offset: int, length: int) -> Chunk:
+        """Return up to `length` bytes, and none only at the end of the file."""
 
     def read_cached(self, offset: int, length: int) -> Chunk | None:
         """Return up to `length` bytes if that needs no disk access."""
@@ -32,10 +33,11 @@ class ReadableFile(Protocol):
 class TemporaryFile(ReadableFile, Protocol):
     """A file that is deleted on `close` or at the next start, unless it was published."""
 
-    def append(self, data: bytes) -> None: ...
+    def write(self, offset: int, data: Chunk) -> None:
+        """Writes may run concurrently. A memoryview must be the start of a block from `allocate_block`, or smaller."""
 
     def duplicate(self) -> ReadableFile:
-        """Return a handle that also reads later appends, and stays valid after this one is closed."""
+        """Return a handle that also reads later writes, and stays valid after this one is closed."""
 
     def sync(self) -> None: ...
 
@@ -49,7 +51,7 @@ class Volume(Protocol):
     def open_file(self, segment_id: str) -> ReadableFile | None: ...
 
     def open_uncached(self, segment_id: str) -> ReadableFile | None:
-        """Like `open_file`, but reads come from the disk itself. Each result is valid until the next read."""
+        """Like `open_file`, but reads come from the disk itself."""
 
     def get_status(self, segment_id: str) -> FileStatus | None: ...
 

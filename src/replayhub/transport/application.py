@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Iterator
 from typing import Any, Protocol
 
 import msgspec
-from granian.rsgi import RSGIProtocolClosed, RSGIReadError, Scope
+from granian.rsgi import RSGIProtocolClosed, Scope
 
 from replayhub.concurrency import Signal, cancel_tasks
 from replayhub.errors import (
@@ -25,6 +25,7 @@ from replayhub.errors import (
 )
 from replayhub.names import validate_segment_id
 from replayhub.store.volume import Chunk
+from replayhub.transport.body_reader import BodyReader
 from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, decode_body
 from replayhub.transport.connection_limits import ConnectionLimiter
 from replayhub.transport.messages.base import (
@@ -71,12 +72,10 @@ class Exchange:
         self.streamed_bytes = 0
         self.start_time = time.monotonic()
         self._protocol = protocol
-        self._reader = protocol.reader()
         self._writer: Any = None
         self._uses_msgpack = scope.headers.get("accept") == MSGPACK_TYPE
         length = scope.headers.get("content-length")  # The HTTP parser has validated it.
-        self.content_length = None if length is None or "transfer-encoding" in scope.headers else int(length)
-        self._unread_bytes = math.inf if "transfer-encoding" in scope.headers else self.content_length or 0
+        self._body = BodyReader(protocol, math.inf if "transfer-encoding" in scope.headers else int(length or 0))
 
     def get_token(self) -> str:
         scheme, _, token = str(self.scope.headers.get("authorization") or "").partition(" ")
@@ -84,25 +83,19 @@ class Exchange:
             raise AuthenticationError("The request has no token. Send the header 'Authorization: Bearer TOKEN'.")
         return token.strip()
 
-    async def read_chunks(self) -> AsyncIterator[Chunk]:
-        while self._unread_bytes:
-            try:
-                async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
-                    chunk, is_last = await self._reader.read()
-            except (TimeoutError, RSGIReadError) as error:
-                self._unread_bytes = 0
-                raise UnreachableError("The request body stopped before its end.") from error
-            self._unread_bytes = 0 if is_last else self._unread_bytes - len(chunk)
-            self.streamed_bytes += len(chunk)
-            yield chunk
+    async def read_batches(self) -> AsyncIterator[list[bytes]]:
+        while self._body.unread_bytes:
+            chunks = await self._body.read_batch(INACTIVITY_TIMEOUT_SECONDS)
+            self.streamed_bytes += sum(map(len, chunks))
+            yield chunks
 
     def get_max_message_size(self) -> int:
-        return MAX_MESSAGE_BYTES if math.isinf(self._unread_bytes) else int(self._unread_bytes)
+        return MAX_MESSAGE_BYTES if math.isinf(self._body.unread_bytes) else int(self._body.unread_bytes)
 
     async def read_message(self, message_type: type[Any]) -> Any:
         body = bytearray()
-        async for chunk in self.read_chunks():
-            body += chunk
+        async for chunks in self.read_batches():
+            body += b"".join(chunks)
             check_message_size(len(body))
         try:
             if self.scope.headers.get("content-type") == MSGPACK_TYPE:
@@ -113,9 +106,9 @@ class Exchange:
 
     async def discard_body(self) -> None:
         """Closing a connection with unread bytes resets it, which can destroy the response before it is read."""
-        with contextlib.suppress(TimeoutError, UnreachableError):
+        with contextlib.suppress(TimeoutError, UnreachableError), contextlib.closing(self._body):
             async with asyncio.timeout(LINGER_SECONDS):
-                async for _ in self.read_chunks():
+                async for _ in self.read_batches():
                     pass
 
     def send_message(self, message: object, status: int = 200, headers: Headers | None = None) -> None:
@@ -195,9 +188,10 @@ class Application:
 
     async def _read_authenticated_chunks(self, exchange: Exchange) -> AsyncIterator[Chunk]:
         token = exchange.get_token()
-        async for chunk in exchange.read_chunks():
+        async for chunks in exchange.read_batches():
             self._service.authenticate(token)  # A revocation also ends uploads that are in progress.
-            yield chunk
+            for chunk in chunks:
+                yield chunk
 
     async def cancel_requests(self) -> None:
         """End the requests that outlive the server, such as those whose client has disconnected."""

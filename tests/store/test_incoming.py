@@ -1,0 +1,102 @@
+"""The write pipeline on a real file system, with direct I/O."""
+
+import asyncio
+import contextlib
+import random
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from replayhub.concurrency import cancel_tasks, run_in_thread
+from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.segment.encoding import encode_segment
+from replayhub.store import files as files_module
+from replayhub.store.blocks import BLOCK_BYTES, allocate_block
+from replayhub.store.disk import DiskTemporaryFile, DiskVolume
+from replayhub.store.files import READ_CHUNK_BYTES, UPLOAD_CHUNK_BYTES, SegmentFiles
+
+
+def create_segment(generator, size):
+    """Return the ID and the bytes of a segment of exactly `size` bytes."""
+    header_bytes = encode_segment({"x": np.zeros(size - 150, np.uint8)}, "liver").size - (size - 150)
+    segment = encode_segment({"x": np.frombuffer(generator.randbytes(size - header_bytes), np.uint8)}, "liver")
+    assert segment.size == size
+    return segment.id, b"".join(segment.buffers)
+
+
+async def generate_chunks(generator, data, offset=0):
+    while offset < len(data):
+        length = generator.choice([0, 1, 4097, 400_000, 3_000_000])
+        yield data[offset : offset + length]
+        offset += length
+
+
+async def collect_chunks(chunks):
+    return b"".join([chunk async for chunk in chunks])  # Every chunk stays referenced, and so must stay intact.
+
+
+@pytest.mark.parametrize("is_durable", [False, True])
+@pytest.mark.parametrize("size", [5000, BLOCK_BYTES - 1, BLOCK_BYTES, BLOCK_BYTES + 1, 5 * BLOCK_BYTES + 4095])
+def test_interrupted_transfer_reaches_the_file_and_all_followers(tmp_path, monkeypatch, size, is_durable):
+    generator = random.Random(size + is_durable)
+    monkeypatch.setattr(files_module, "MAX_TRANSFER_BLOCK_COUNT", 1 + is_durable)
+    monkeypatch.setattr(files_module, "MAX_BATCH_SECONDS", generator.choice([0, 60]))
+    segment_id, data = create_segment(generator, size)
+    files = SegmentFiles(DiskVolume(tmp_path, is_durable=is_durable), run_in_thread)
+
+    async def transfer_segment():
+        with contextlib.ExitStack() as stack:
+            async with files.create_incoming(segment_id, size) as incoming:
+                followers = [
+                    stack.enter_context(incoming.open_follower(chunk_bytes))
+                    for chunk_bytes in (READ_CHUNK_BYTES, UPLOAD_CHUNK_BYTES)
+                ]
+                early_reads = asyncio.gather(*(collect_chunks(follow(0, size)) for follow in followers))
+                while incoming.received_bytes < size // 2:
+                    chunks = generate_chunks(generator, data[:-1], incoming.received_bytes)
+                    task = asyncio.create_task(incoming.receive(chunks))
+                    await asyncio.sleep(0)
+                    await cancel_tasks([task])
+                    assert incoming.is_resumable
+                await incoming.receive(generate_chunks(generator, data, incoming.received_bytes))
+                await incoming.publish()
+            assert await early_reads == [data, data]
+            assert [await collect_chunks(follow(4001, size)) for follow in followers] == [data[4001:]] * 2
+
+    asyncio.run(transfer_segment())
+    assert Path(files.volume.get_path(segment_id)).read_bytes() == data
+
+
+def test_failed_write_fails_the_transfer_and_its_followers(tmp_path, monkeypatch):
+    generator, write_data = random.Random(0), DiskTemporaryFile.write
+    segment_id, data = create_segment(generator, 3 * BLOCK_BYTES)
+    files = SegmentFiles(DiskVolume(tmp_path, is_durable=True), run_in_thread)
+
+    def fail_first_block(file, offset, block):
+        if offset == 0:
+            raise StorageFullError("The disk is full.")
+        write_data(file, offset, block)
+
+    async def transfer_segment():
+        with contextlib.ExitStack() as stack:
+            async with files.create_incoming(segment_id, len(data)) as incoming:
+                follow_chunks = stack.enter_context(incoming.open_follower())
+                with pytest.raises(StorageFullError):
+                    await incoming.receive(generate_chunks(generator, data))
+            with pytest.raises(UnavailableError, match="aborted"):
+                await anext(follow_chunks(0, 100))
+
+    monkeypatch.setattr(DiskTemporaryFile, "write", fail_first_block)
+    asyncio.run(transfer_segment())
+    assert not list((tmp_path / "tmp").iterdir())
+
+
+def test_block_is_reused_only_after_its_last_view_is_released():
+    view = allocate_block()[10:14]
+    view[:] = b"kept"
+    other_block = allocate_block()
+    other_block[10:14] = b"lost"
+    assert view == b"kept"
+    del view
+    assert allocate_block()[10:14] == b"kept"
