@@ -10,6 +10,7 @@ import apsw
 import msgspec
 
 from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
+from replayhub.client.fan_out import run_for_each
 from replayhub.client.listing import iterate_segments
 from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.errors import UnavailableError
@@ -105,10 +106,18 @@ class PrunePlan:
 
 def wait_for_propagation(client: NetworkClient, hub_name: str) -> Propagation:
     """Return the nodes that are not known to have applied the prunes of `hub_name` after a short wait."""
+
+    def fetch_propagation(name: str) -> Propagation:
+        return client.probe_hub(name, GetPrunePropagation())
+
     deadline = Deadline(PROPAGATION_TIMEOUT_SECONDS)
-    propagation = Propagation(sorted(client.urls.keys() - {hub_name}), client.list_site_names())
+    lagging_hubs, lagging_sites = sorted(client.urls.keys() - {hub_name}), set(client.list_site_names())
     with contextlib.suppress(UnavailableError):  # The prune stays in effect if the hub stops now.
-        while (propagation.lagging_hubs or propagation.lagging_sites) and deadline.remaining_seconds:
+        while (lagging_hubs or lagging_sites) and deadline.remaining_seconds:
             time.sleep(FIRST_RETRY_SECONDS)
-            propagation = client.probe_hub(hub_name, GetPrunePropagation())
-    return propagation
+            lagging_hubs = fetch_propagation(hub_name).lagging_hubs
+            # A site shows its vector promptly to its best hub only. Any hub that holds the prunes can answer for it.
+            current_hubs = client.urls.keys() - lagging_hubs
+            reports, _ = run_for_each(current_hubs, fetch_propagation, deadline.remaining_seconds, lambda _report: True)
+            lagging_sites.intersection_update(*(report.lagging_sites for report in reports.values()))
+    return Propagation(lagging_hubs, sorted(lagging_sites))
