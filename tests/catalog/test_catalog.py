@@ -74,3 +74,12 @@ async def test_damaged_row_is_never_relayed(sql):
         with pytest.raises(CatalogDamagedError):
             read_delta(catalog, catalog.vector.heads, {}, 10)
         assert catalog.damaged_positions == catalog.add_positions
+
+
+@run_async
+async def test_known_records_cause_no_commit():
+    async with open_catalog() as catalog:
+        await merge_records(catalog, 1, list(map(create_add, IDS)))
+        commit_count = catalog.database.commit_count
+        await catalog.merge(read_delta(catalog, catalog.vector.heads, {}, len(IDS))[0], values={"witness/hub": 1})
+        assert catalog.database.commit_count == commit_count

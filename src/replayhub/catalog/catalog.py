@@ -61,7 +61,7 @@ class Catalog(CatalogView):
         return Run(stream, first_sequence, [bodies[position] for position in positions])
 
     async def merge(self, runs: Sequence[Run], values: Mapping[str, object] | None = None) -> None:
-        """Store `runs` and put them into effect, in order and atomically. With any runs, store `values` too.
+        """Store `runs` and put them into effect, in order and atomically. If any is new, store `values` too.
 
         R2: the sender is a hub that stores these records durably, so on a hub this commit is the second copy. Sites
         are only sent records that are already in effect.
@@ -83,7 +83,7 @@ class Catalog(CatalogView):
 
         for run in runs:
             validate_run(run)
-        if runs:
+        if any(run.first_sequence + len(run.bodies) - 1 > self.vector.heads.get(run.stream, 0) for run in runs):
             await self.database.write(merge_runs)
 
     async def restore(self, bodies: rows.Bodies) -> None:
