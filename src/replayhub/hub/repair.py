@@ -31,6 +31,7 @@ CHECK_BATCH_SIZE = 512
 ACQUISITION_BATCH_SIZE = 64
 ACQUISITION_CONCURRENCY = 8
 TOPOLOGY_INTERVAL_SECONDS = 0.5
+CHECK_INTERVAL_SECONDS = 0.3  # A check calls every peer, however few replicas it covers.
 UPLOAD_COMPLETION_ATTEMPT = 5  # About seven seconds, by which an upload that is still running has created its own add.
 
 
@@ -63,6 +64,8 @@ class Repairer:
             if self._node.is_ready:  # Otherwise, a missing add is more likely one that has yet to arrive.
                 await self._complete_uploads(replicas, survey)
             await self._execute_plans(replicas, survey)
+            if len(due) < CHECK_BATCH_SIZE:
+                await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
     async def acquire_missing_replicas(self) -> None:
         due = await self._index.wait_for_due(ReplicaState.MISSING, CHECK_BATCH_SIZE)
