@@ -4,6 +4,8 @@
 started machine. Later, buffered writes take 180 to 200 ms and direct ones 57 to 88 ms, probably because these virtual
 machines return free memory to their host.
 
+## Through the page cache
+
 **Tried.** `python -m benchmarks.rounds.idle --count 7` on an idle 32-core machine, three alternating runs. Milliseconds.
 
 | Change, added to the last kept one | Queued | Saved, median (range) | Kept |
@@ -33,13 +35,46 @@ Then on two noisier 8-core machines, with `--count 25`, six alternating runs:
   which then needs both that memory and the disk.
 - Aligned writes were expected to make pulls much faster through large folios. A fixed cost of 5 ms had been mistaken
   for 0.9 ms of `mincore` for each segment. A pull of 25 segments went only from 8.2 to 7.5 ms, and saves became about
-  10% slower. Alignment is still in place, and should be removed unless it wins on physical machines.
+  10% slower.
 - Overlapping the site's fsync did nothing for 1 kB segments: 30 ms before and after on the 32-core machine.
 
-**Choice.** Buffered writes, and a pipeline from the agent to the second hub. On one machine `publish` now returns
-later, because the whole pipeline runs beside it. Larger chunks gained most, which points at thread wake-ups as the
-remaining cost. The loser runs with:
+That left buffered writes, and a pipeline from the agent to the second hub.
+
+## From blocks of memory
+
+**Problem.** Eight writers got only half of SeaweedFS's throughput. `perf` on the first hub showed about 400 ms of CPU for
+each save, half of it in the kernel. The largest symbol zeroed new page-cache pages; the next two were thread wake-ups.
+
+The first verdict on `O_DIRECT` was wrong: that variant lost because the next hop read the file, not because of the writes.
+
+**Tried.** PUTs to one of three hubs on an 8-core virtual machine. Identical runs differed by up to 60%, so the last five
+rows kept all their networks running and took turns, five saves at a time. "Loop" is the first hub's event loop.
+
+| Design | One save, ms | 8 writers, MB/s | Loop, CPU ms for each save |
+|---|---|---|---|
+| Before | 313 | 224 | 136 |
+| Reused 2 MiB blocks, which the next hop reads; buffered writes | 246 | 275 | 105 |
+| Those, with `O_DIRECT` and `fallocate` | 182 | 372 | 111 |
+| Those, without `fallocate` | 162 | 432 | 103 |
+| The same again, taking turns | 124 | 286, 467 | 71 |
+| Copy and hash in a thread, not on the loop | 127 | 322, 388 | 58 |
+| And the copy without the GIL, by NumPy (not kept) | 145 | 322, 379 | 60 |
+| And Granian's thread collects the request body in batches | 141 | 314, 401 | 47 |
+| And 4 MiB blocks (not kept) | 130 | 361, 426 | 42 |
+
+The last four changes gain nothing in a short run. With six saves for each writer, the thread and the batches gave
+630 MB/s against 486, at which the disk wrote 1.3 GB/s. They also halve the time that a save takes from other requests.
+
+Taking turns with the old code, the finished change took a PUT from 234 to 142 ms, `publish` from 247 to 186 ms, and eight
+writers from 228 to 400 MB/s.
+
+**What is left.** One TLS stream costs its receiving thread about 60 ms for 40 MB: 26 in `recvfrom`, 16 in Granian and its
+cipher, and the rest in copies and page faults. Only several streams for one segment could go below that, which no
+1 Gbit/s link would show. The commits after the last byte add 15 to 20 ms.
+
+**Choice.** Direct writes from reused blocks for replicas and the outbox. Caches stay buffered: they need no sync, and
+their readers want the pages. The price is one disk read when a new replica is first served. The loser runs with:
 
 ```sh
-PYTHONPATH=.:experiments/variants REPLAYHUB_VARIANT=experiments.write_path.direct python -m benchmarks.rounds.idle
+PYTHONPATH=.:experiments/variants REPLAYHUB_VARIANT=experiments.write_path.buffered python -m benchmarks.rounds.idle
 ```
