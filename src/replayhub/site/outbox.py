@@ -33,6 +33,7 @@ class OutboxEntry:
     upload: Upload
     time: float
     agent_names: set[str] = field(default_factory=set)
+    status: PublicationStatus = "queued"  # Another status means that its removal has begun.
     last_error: str | None = None
 
 
@@ -118,6 +119,9 @@ class Outbox:
         async with self._locks.hold(segment_id):
             if segment_id not in self.entries:
                 return
+            # P1: the outcome is durable on two hubs, so a receipt need not wait for this site's record of it.
+            self.entries[segment_id].status = status
+            self.changed.notify()
             await self._database.execute("UPDATE publications SET status = ? WHERE id = unhex(?)", status, segment_id)
             # P1: the site's duty ends only here. Two hubs hold the segment, or it must never be held again.
             if status == "saved":
@@ -176,12 +180,15 @@ class Outbox:
         return next(iter(self._database.query(sql, segment_id)), None)
 
     async def handle_get_receipts(self, _principal: Principal, request: GetReceipts) -> list[PublicationStatus]:
-        await self.changed.wait_until(lambda: self.entries.keys().isdisjoint(request.ids), request.wait_seconds)
+        def get_entry_statuses() -> dict[str, PublicationStatus]:
+            return {segment_id: self.entries[segment_id].status for segment_id in self.entries.keys() & request.ids}
+
+        await self.changed.wait_until(lambda: "queued" not in get_entry_statuses().values(), request.wait_seconds)
         lookup = self._node.catalog.look_up(request.ids)
         sql = f"SELECT lower(hex(id)), status FROM publications WHERE {_HAS_LISTED_ID} AND status != 'queued'"
         statuses: dict[str, PublicationStatus] = dict.fromkeys(lookup.adds, "saved")
         statuses.update(self._database.query(sql, encode_list(request.ids)))
-        statuses.update(dict.fromkeys(self.entries.keys() & request.ids, "queued"))
+        statuses.update(get_entry_statuses())
         statuses.update(dict.fromkeys(lookup.prunes, "pruned"))
         return [statuses.get(segment_id, "unknown") for segment_id in request.ids]
 
