@@ -1,5 +1,6 @@
 """`replayhub list`."""
 
+import functools
 import sys
 import time
 from pathlib import Path
@@ -8,11 +9,13 @@ import click
 
 from replayhub.cli.options import create_timeout_option, hub_option, json_option, kit_option, sites_option, tasks_option
 from replayhub.cli.output import format_json
-from replayhub.client.listing import iterate_segments
+from replayhub.client.listing import prefetch_pages
 from replayhub.client.network import NetworkClient
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 from replayhub.units import format_size
+
+_format_size = functools.lru_cache(4096)(format_size)  # The segments of one task tend to have one size.
 
 
 @click.command("list")
@@ -38,11 +41,13 @@ def command(
     client = NetworkClient(load_kit(kit_path), timeout_seconds)
     client.check_site_names(sites)
     hub = client.select_ready_hub(hub_name)
-    entries = iterate_segments(hub.call, ListSegments(SegmentFilter(list(tasks) or None, list(sites) or None)))
-    sys.stdout.writelines(f"{format_json(entry) if as_json else _format_entry(entry)}\n" for entry in entries)
+    request = ListSegments(SegmentFilter(list(tasks) or None, list(sites) or None))
+    format_entry = format_json if as_json else _format_entry
+    for page in prefetch_pages(hub.call, request):
+        sys.stdout.write("".join([f"{format_entry(entry)}\n" for entry in page.segments]))
     sys.stdout.flush()
 
 
 def _format_entry(entry: SegmentEntry) -> str:
     timestamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(entry.time))
-    return f"{entry.id}  {timestamp}  {format_size(entry.size):>8}  {entry.task}  {entry.site}/{entry.agent}"
+    return f"{entry.id}  {timestamp}  {_format_size(entry.size):>8}  {entry.task}  {entry.site}/{entry.agent}"

@@ -1,5 +1,7 @@
 """Follows the pages of a listing."""
 
+import queue
+import threading
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -21,13 +23,36 @@ class PrunedSegments(list[PrunedSegment]):
     position: str
 
 
-def iterate_segments(call: Callable[[ListSegments], SegmentPage], request: ListSegments) -> Iterator[SegmentEntry]:
+def _iterate_pages(call: Callable[[ListSegments], SegmentPage], request: ListSegments) -> Iterator[SegmentPage]:
     while True:
-        page = call(request)
-        yield from page.segments
+        yield (page := call(request))
         if page.next_page_token is None:
             return
         request = msgspec.structs.replace(request, page_token=page.next_page_token)
+
+
+def iterate_segments(call: Callable[[ListSegments], SegmentPage], request: ListSegments) -> Iterator[SegmentEntry]:
+    for page in _iterate_pages(call, request):
+        yield from page.segments
+
+
+def prefetch_pages(call: Callable[[ListSegments], SegmentPage], request: ListSegments) -> Iterator[SegmentPage]:
+    """Request each page while the caller processes the previous one. The thread is a daemon, and delays no exit."""
+    outcomes: queue.Queue[SegmentPage | Exception | None] = queue.Queue(1)
+
+    def fetch_pages() -> None:
+        try:
+            for page in _iterate_pages(call, request):
+                outcomes.put(page)
+            outcomes.put(None)
+        except Exception as error:
+            outcomes.put(error)
+
+    threading.Thread(target=fetch_pages, daemon=True).start()
+    while (outcome := outcomes.get()) is not None:
+        if isinstance(outcome, Exception):
+            raise outcome
+        yield outcome
 
 
 def list_pruned(connection: SiteConnection, since: str | None) -> PrunedSegments:
