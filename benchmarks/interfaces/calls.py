@@ -68,7 +68,8 @@ class CallTimer:
             self._time_call("list_pruned", lambda: list(agent.list_pruned()))
             if has_payloads:
                 self._time_command("verify", "--kit", self._admin_kit)
-                self._time_call("sample_segments(8)", lambda: agent.create_reader().sample_segments(8))
+                for name in ("first sample_segments(8)", "sample_segments(8)"):  # A site builds its index once.
+                    self._time_call(name, lambda: agent.create_reader().sample_segments(8))
         return self.milliseconds
 
     def _measure_agent(self, prefix: str, kit_name: str, segment_id: str, data: bytes) -> str:

@@ -23,7 +23,6 @@ from benchmarks.scale.upload_probe import save_segment
 from replayhub.deployment.local_network import LocalNode
 from replayhub.segment.encoding import encode_segment
 
-EMPTY_PULL_COUNT = 1000
 NEW_SEGMENT_COUNT = 200
 
 
@@ -34,12 +33,12 @@ def measure_mirroring(site: LocalNode, segment_count: int) -> None:
     report_figure("site's peak resident memory", read_peak_megabytes(site), "MB")
 
 
-def _report_percentiles(name: str, durations: list[float]) -> None:
-    for percentile in (50, 99):
+def _report_percentiles(name: str, durations: list[float], percentiles: tuple[float, ...] = (50, 99)) -> None:
+    for percentile in percentiles:
         report_figure(f"{name} p{percentile}", np.percentile(durations, percentile) * 1e3, "ms")
 
 
-def run_scenario(scale: Scale, _duration_seconds: float) -> None:
+def run_scenario(scale: Scale, duration_seconds: float) -> None:
     with create_network(scale, site_count=2) as network:
         hubs, (site, other_site) = network.list_nodes("hub"), network.list_nodes("site")
         start_nodes(hubs)
@@ -57,11 +56,15 @@ def run_scenario(scale: Scale, _duration_seconds: float) -> None:
                     time.sleep(0.002)
                 delivery_times.append(time.monotonic() - start_time)
                 require(pulled_ids == [segment.id], "exactly the new segment")
-            for _ in range(EMPTY_PULL_COUNT):
-                start_time = time.monotonic()
+            end_time = time.monotonic() + duration_seconds  # By default, this includes a page of the site's audit.
+            while (start_time := time.monotonic()) < end_time:
                 require(not list(agent.pull()), "an empty pull")
                 pull_times.append(time.monotonic() - start_time)
             _report_percentiles("upload until saved", save_times)
             _report_percentiles("upload until pulled at another hub's site", delivery_times)
-            _report_percentiles("empty pull", pull_times)
+            _report_percentiles("empty pull", pull_times, (50, 99, 99.9))
+            windows = np.array_split(pull_times, max(1, len(pull_times) // 1000))
+            report_figure(
+                "its highest p99 in 1,000 pulls", max(np.percentile(item, 99) for item in windows) * 1e3, "ms"
+            )
             report_figure("state_dict", len(json.dumps(agent.state_dict())), "B")

@@ -28,6 +28,7 @@ def measure_restart(hub: LocalNode, segment_count: int, idle_seconds: float) -> 
     check_lookups(hub, map(history.get_segment_id, random.choices(range(segment_count), k=20_000)), [])
     time.sleep(FIRST_PASS_DELAY_SECONDS)  # The background audit counts towards idle CPU.
     initial_cpu_seconds = read_cpu_seconds(hub)
+    report_figure("CPU time before the idle phase", initial_cpu_seconds, "s")
     time.sleep(idle_seconds)
     report_figure("idle CPU", (read_cpu_seconds(hub) - initial_cpu_seconds) / idle_seconds * 100, "% of a core")
     report_figure("peak resident memory", read_peak_megabytes(hub), "MB")
