@@ -1,22 +1,24 @@
 """Garage through its S3 API, without TLS. Two nodes sync an object before it is acknowledged."""
 
 import functools
-import re
-import secrets
+import socket
 import subprocess
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
 
 import botocore.config
 import botocore.session
+from blake3 import blake3
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from benchmarks.peers.http_client import HttpClient
 from benchmarks.peers.store import PEER_COUNT, Store, find_program, retry_call
 
 BUCKET = "segments"
 CONFIG_TEMPLATE = """
-metadata_dir = "{directory}/metadata"
+metadata_dir = "{directory}"
 data_dir = "{directory}/data"
 db_engine = "lmdb"
 replication_factor = {store.replication_factor}
@@ -26,12 +28,12 @@ compression_level = "none"
 block_size = "{store.block_size}"
 block_ram_buffer_max = "2GiB"
 block_max_concurrent_writes_per_request = 16
-rpc_secret = "{secret}"
-rpc_bind_addr = "127.0.0.1:{rpc_port}"
-rpc_public_addr = "127.0.0.1:{rpc_port}"
+rpc_secret = "{store.secret}"
+rpc_bind_addr = "{rpc_address}"
+rpc_public_addr = "{rpc_address}"
 [s3_api]
 s3_region = "garage"
-api_bind_addr = "127.0.0.1:{port}"
+api_bind_addr = "{api_address}"
 """
 
 
@@ -70,31 +72,45 @@ class Garage(Store):
     block_size = "5MiB"
 
     def start_nodes(self) -> GarageClient:
-        secret = secrets.token_hex(32)
-        for index in range(PEER_COUNT):
-            port, directory = self.base_port + index, self.directory / str(index)
-            config = CONFIG_TEMPLATE.format(
-                store=self, directory=directory, secret=secret, port=port, rpc_port=port + PEER_COUNT
-            )
-            directory.with_suffix(".toml").write_text(config)
-            self.start_process("garage", "-c", directory.with_suffix(".toml"), "server")
-        for index in range(PEER_COUNT):
-            retry_call(functools.partial(self._join_node, index))
-        self._run_command("layout apply --version 1")
-        retry_call(lambda: self._run_command(f"bucket create {BUCKET}"))
-        key = re.search(r"(GK\w+).*Secret key:\s+(\w+)", self._run_command("key create benchmark"), re.DOTALL)
-        self._run_command(f"bucket allow --read --write {BUCKET} --key benchmark")
-        return GarageClient(f"http://127.0.0.1:{self.base_port}", key_id=key[1], secret_key=key[2])
+        directories = self.create_node_directories()
+        for index, directory in directories.items():
+            addresses = {"api_address": self._get_address(index), "rpc_address": self._get_address(index, PEER_COUNT)}
+            (directory / "garage.toml").write_text(CONFIG_TEMPLATE.format(store=self, directory=directory, **addresses))
+            (directory / "node_key").write_bytes(b"".join(self._derive_node_keys(index)))
+            (directory / "node_key.pub").write_bytes(self._derive_node_keys(index)[1])
+            self.start_process("garage", "-c", directory / "garage.toml", "server")
+        client = self.create_client(0)
+        if 0 in directories:
+            self._configure_cluster(directories[0] / "garage.toml", client)
+        retry_call(client.list_keys)
+        return client
 
-    def _join_node(self, index: int) -> None:
-        address = self._run_command("node id --quiet", index).strip()
-        if index:
-            self._run_command(f"node connect {address}")
-        self._run_command(f"layout assign --zone zone-{index} --capacity 1T {address[:16]}")
+    def create_client(self, index: int) -> GarageClient:
+        key_id = f"GK{blake3(self.secret.encode()).hexdigest(12)}"
+        return GarageClient(f"http://{self._get_address(index)}", key_id=key_id, secret_key=self.secret)
 
-    def _run_command(self, arguments: str, index: int = 0) -> str:
-        command = [find_program("garage"), "-c", self.directory / f"{index}.toml", *arguments.split()]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    def _get_address(self, index: int, port_offset: int = 0) -> str:
+        return f"{socket.gethostbyname(self.hosts[index])}:{self.base_port + port_offset + index}"
+
+    def _derive_node_keys(self, index: int) -> tuple[bytes, bytes]:
+        """Return a node's private and public key. The public key is its ID."""
+        private_key = blake3(f"{self.secret}/{index}".encode()).digest()
+        return private_key, Ed25519PrivateKey.from_private_bytes(private_key).public_key().public_bytes_raw()
+
+    def _configure_cluster(self, config_path: Path, client: GarageClient) -> None:
+        def run_command(arguments: str) -> None:
+            command = [find_program("garage"), "-c", config_path, *arguments.split()]
+            retry_call(lambda: subprocess.run(command, check=True, capture_output=True))
+
+        for index in range(PEER_COUNT):
+            node_id = self._derive_node_keys(index)[1].hex()
+            if index:
+                run_command(f"node connect {node_id}@{self._get_address(index, PEER_COUNT)}")
+            run_command(f"layout assign --zone zone-{index} --capacity 1T {node_id}")
+        run_command("layout apply --version 1")
+        run_command(f"bucket create {BUCKET}")
+        run_command(f"key import --yes {client.key_id} {client.secret_key}")
+        run_command(f"bucket allow --read --write {BUCKET} --key {client.key_id}")
 
 
 class SmallBlockGarage(Garage):

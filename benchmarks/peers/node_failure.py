@@ -1,14 +1,15 @@
 """Systems of `benchmarks.rounds` that lose one storage node to SIGKILL during a save."""
 
 import contextlib
-import os
-import signal
+import socket
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
 
+from benchmarks.peers.store import kill_process_tree
 from benchmarks.peers.systems import GarageMirrors, SeaweedMirrors
 from benchmarks.rounds.load import INDEX_BYTES
 from benchmarks.rounds.records import Records
@@ -16,35 +17,50 @@ from benchmarks.rounds.replayhub_system import ReplayHubSystem
 from benchmarks.rounds.schedule import Plan
 from benchmarks.rounds.system import Client
 
-PROCESS_ID_FILE_NAME = "failing-node.pid"
-KILL_DELAY_SECONDS = 0.05
+KILL_DELAY_SECONDS = 0.25  # Near the end of a 40 MB upload at 1 Gbit/s.
 
 
 class NodeFailure:
-    """A mixin. The node is killed after a third of the timed rounds, and does not return."""
+    """A mixin. After a third of the timed rounds, the node nearest to a saving agent is killed, and does not return.
+
+    The agent reports the start of that save to the node's host, in a datagram that holds the run's ID.
+    """
 
     def __init__(self, plan: Plan) -> None:
         super().__init__(plan)
         timed_rounds = [entry for entry in plan.rounds if entry.end_time >= plan.workload.warmup_seconds]
-        self.failure_round = timed_rounds[len(timed_rounds) // 3]
-
-    def get_failing_process_id(self, data_directory: Path) -> int:
-        """A peer keeps the node or the filer to which its clients connect."""
-        return self.store.process_ids[-1]
+        self._round = timed_rounds[len(timed_rounds) // 3]
+        self._node = plan.get_nearest_hub(next(site for site in plan.sites if site.name == self._round.site))
 
     @contextlib.contextmanager
     def run_nodes(self, host: str, plan_directory: Path, data_directory: Path) -> Iterator[Records]:
         with super().run_nodes(host, plan_directory, data_directory) as records:
-            (data_directory / PROCESS_ID_FILE_NAME).write_text(str(self.get_failing_process_id(data_directory)))
+            if host == self._node.host:
+                threading.Thread(target=self._kill_node, args=(data_directory, records), daemon=True).start()
             yield records
+
+    def _kill_node(self, data_directory: Path, records: Records) -> None:
+        records.violations.append(violation := f"{self._node.name} was not killed.")
+        node_path = str(data_directory / self._node.name)
+        processes = [child for child in psutil.Process().children() if node_path in " ".join(child.cmdline())]
+        with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+            receiver.bind((self._node.host, self._node.port))
+            while receiver.recv(64) != self._plan.run_id.encode():
+                pass
+        time.sleep(KILL_DELAY_SECONDS)
+        for process in processes:
+            kill_process_tree(process.pid)
+        if processes:
+            records.violations.remove(violation)
 
     def open_client(self, agent: str, site: str, data_directory: Path) -> Client:
         client = super().open_client(agent, site, data_directory)
-        save_payload, process_id = client.save_payload, int((data_directory / PROCESS_ID_FILE_NAME).read_text())
+        save_payload = client.save_payload
 
         def save_payload_during_failure(payload: memoryview, task: str) -> str:
-            if int.from_bytes(payload[:INDEX_BYTES], "little") == self.failure_round.index:
-                threading.Timer(KILL_DELAY_SECONDS, os.kill, (process_id, signal.SIGKILL)).start()
+            if int.from_bytes(payload[:INDEX_BYTES], "little") == self._round.index:
+                with socket.socket(type=socket.SOCK_DGRAM) as sender:
+                    sender.sendto(self._plan.run_id.encode(), (self._node.host, self._node.port))
             return save_payload(payload, task)
 
         client.save_payload = save_payload_during_failure
@@ -52,11 +68,7 @@ class NodeFailure:
 
 
 class FailingReplayHub(NodeFailure, ReplayHubSystem):
-    def get_failing_process_id(self, data_directory: Path) -> int:
-        """replayhub loses the hub that receives the save."""
-        site = next(site for site in self._plan.sites if site.name == self.failure_round.site)
-        config_path = data_directory / self._plan.get_nearest_hub(site).name / "hub.toml"
-        return next(child.pid for child in psutil.Process().children() if str(config_path) in child.cmdline())
+    pass
 
 
 class FailingGarageMirrors(NodeFailure, GarageMirrors):

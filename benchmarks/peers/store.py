@@ -1,13 +1,15 @@
-"""What every compared store has in common: server processes on loopback, and clients in other processes."""
+"""What every compared store has in common: server processes, and clients in other processes."""
 
 import contextlib
 import os
+import secrets
 import shutil
 import socket
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Protocol, TypeVar
 
@@ -15,6 +17,7 @@ import click
 import psutil
 from blake3 import blake3
 
+from benchmarks.rounds.probe import LOOPBACK_HOST
 from replayhub.deployment.local_network import reserve_ports
 
 T = TypeVar("T")
@@ -61,15 +64,27 @@ def find_program(name: str) -> str:
     raise click.ClickException(f"{name} is not on PATH. docs/comparison.md says how to install it.")
 
 
+@dataclass
 class Store:
-    def __init__(self, directory: Path, base_port: int, stack: contextlib.ExitStack) -> None:
-        self.directory = directory
-        self.base_port = base_port
-        self.stack = stack
-        self.process_ids: list[int] = []  # The last is a storage node to which no client connects first.
+    directory: Path
+    base_port: int
+    stack: contextlib.ExitStack
+    hosts: tuple[str, ...] = (LOOPBACK_HOST,) * PEER_COUNT  # By node index.
+    local_host: str = LOOPBACK_HOST
+    secret: str = field(default_factory=secrets.token_hex)  # Every host derives the same credentials from it.
+    process_ids: list[int] = field(default_factory=list)
 
     def start_nodes(self) -> StoreClient:
+        """Start the nodes of `local_host`, and return a client once the store is ready."""
         raise NotImplementedError
+
+    def create_node_directories(self) -> dict[int, Path]:
+        """Return a new directory for each node of `local_host`, by node index."""
+        indexes = [index for index, host in enumerate(self.hosts) if host == self.local_host]
+        directories = {index: self.directory / f"hub-{index + 1}" for index in indexes}
+        for directory in directories.values():
+            directory.mkdir()
+        return directories
 
     def start_process(self, program: str, *arguments: object) -> None:
         with (self.directory / f"process-{len(self.process_ids)}.log").open("wb") as log_file:

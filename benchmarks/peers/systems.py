@@ -1,44 +1,70 @@
-"""Peers as systems of `benchmarks.rounds`, on one machine and with `--hubs 3`."""
+"""Peers as systems of `benchmarks.rounds`, with `--hubs 3`."""
 
 import contextlib
 import mmap
 import multiprocessing
-import pickle
+import secrets
+import shutil
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from typing import BinaryIO, TypeVar
 
 import click
 from blake3 import blake3
 
-from benchmarks.peers.garage import GarageClient, ThreeCopyGarage
-from benchmarks.peers.seaweedfs import FilerClient, SeaweedFiler
-from benchmarks.peers.store import PEER_COUNT, Store, download_verified, retry_call, run_store
+from benchmarks.peers.garage import Garage, GarageClient, ThreeCopyGarage
+from benchmarks.peers.seaweedfs import FilerClient, SeaweedCluster
+from benchmarks.peers.store import PEER_COUNT, download_verified, retry_call
 from benchmarks.rounds.records import Records
 from benchmarks.rounds.schedule import Plan
 from replayhub.segment.encoding import HASH_THREAD_COUNT
 
+T = TypeVar("T")
 ListingClient = GarageClient | FilerClient
 
-CLIENT_FILE_NAME = "client.pickle"
+SECRET_FILE_NAME = "secret"
 DOWNLOAD_THREAD_COUNT = 8
 MIRROR_POLL_SECONDS = 0.25
+
+
+class Bucket:
+    """Uses the first of `clients` until a request fails, and then the next."""
+
+    def __init__(self, clients: list[ListingClient]) -> None:
+        self._clients = clients
+        self._index = 0
+
+    def call_with_failover(self, request: Callable[[ListingClient], T]) -> T:
+        def call_once() -> T:
+            index = self._index
+            try:
+                return request(self._clients[index])
+            except Exception:
+                self._index = (index + 1) % len(self._clients)
+                raise
+
+        return retry_call(call_once)
+
+    def list_keys(self) -> set[str]:
+        return set(self.call_with_failover(lambda client: client.list_keys()))
 
 
 class DownloadingClient:
     """Lists the bucket at the end of each round, and downloads the unseen objects in parallel, oldest first."""
 
-    def __init__(self, client: ListingClient, agent: str, site_directory: Path) -> None:
-        self._client = client
-        self._own_suffix = f".{agent}"
+    def __init__(self, bucket: Bucket, agent: str, site_directory: Path) -> None:
+        self._bucket = bucket
+        self._own_suffix = f".{agent}.{site_directory.name}"
         self._site_directory = site_directory
         self._seen_keys: set[str] = set()
-        client.list_keys()  # Opens the connection.
 
     def save_payload(self, payload: memoryview, task: str) -> str:
         key = f"{time.time_ns()}.{blake3(payload, max_threads=HASH_THREAD_COUNT).hexdigest()}{self._own_suffix}"
-        return retry_call(lambda: self._client.prepare_upload(key, payload)())
+        return self._bucket.call_with_failover(lambda client: client.prepare_upload(key, payload)())
 
     def pull_payloads(self) -> Iterator[memoryview]:
         keys = sorted(key for key in self.list_segment_ids() - self._seen_keys if not key.endswith(self._own_suffix))
@@ -46,19 +72,30 @@ class DownloadingClient:
         self._seen_keys.update(keys)
 
     def list_segment_ids(self) -> set[str]:
-        return set(retry_call(self._client.list_keys))
+        return self._bucket.list_keys()
 
     def _read_objects(self, keys: list[str]) -> Iterator[memoryview]:
-        def download_object(key: str) -> memoryview:
-            download_verified(self._client, key, get_object_id(key), (data := bytearray()).extend)
+        def download_object(key: str, client: ListingClient) -> memoryview:
+            download_verified(client, key, get_object_id(key), (data := bytearray()).extend)
             return memoryview(data)
 
         with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as pool:
-            yield from pool.map(lambda key: retry_call(lambda: download_object(key)), keys)
+            yield from pool.map(self._bucket.call_with_failover, (partial(download_object, key) for key in keys))
 
 
 class MirrorClient(DownloadingClient):
     """Maps the files that the site's mirror has prefetched."""
+
+    def save_payload(self, payload: memoryview, task: str) -> str:
+        """Also add the object to the mirror, in the background, so that a site never downloads its own objects."""
+
+        def write_local_copy() -> None:
+            with create_mirror_file(self._site_directory / key) as file:
+                file.write(payload)
+
+        key = super().save_payload(payload, task)
+        threading.Thread(target=write_local_copy).start()
+        return key
 
     def list_segment_ids(self) -> set[str]:
         return {path.name for path in self._site_directory.glob("[0-9]*")}
@@ -73,49 +110,77 @@ def get_object_id(key: str) -> str:
     return key.split(".")[1]
 
 
-def run_mirror(client: ListingClient, directory: Path) -> None:
-    """Download and verify each object once. Nothing is synced."""
+@contextlib.contextmanager
+def create_mirror_file(path: Path) -> Iterator[BinaryIO]:
+    with (temporary_path := path.with_name(f"incoming-{path.name}")).open("wb") as file:
+        yield file
+    temporary_path.rename(path)
 
-    def mirror_object(key: str) -> None:
-        with (temporary_path := directory / f"incoming-{key}").open("wb") as file:
+
+def run_mirror(bucket: Bucket, directory: Path) -> None:
+    """Download and verify each object of the other sites once. Nothing is synced."""
+
+    def mirror_object(key: str, client: ListingClient) -> None:
+        with create_mirror_file(directory / key) as file:
             download_verified(client, key, get_object_id(key), file.write)
-        temporary_path.rename(directory / key)
 
     known_keys: set[str] = set()
     with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as pool:
         while True:
-            for key in sorted(set(retry_call(client.list_keys)) - known_keys):
+            for key in sorted(bucket.list_keys() - known_keys):
                 known_keys.add(key)
-                pool.submit(retry_call, lambda key=key: mirror_object(key))
+                if not key.endswith(f".{directory.name}"):
+                    pool.submit(bucket.call_with_failover, partial(mirror_object, key))
             time.sleep(MIRROR_POLL_SECONDS)
 
 
 class PeerSystem:
-    store_type: type[Store]
+    store_type: type[Garage | SeaweedCluster]
     client_type: type[DownloadingClient]
 
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
 
     def write_configuration(self, plan_directory: Path) -> None:
-        if len(self._plan.hosts) > 1 or len(self._plan.hubs) != PEER_COUNT:
-            raise click.UsageError(f"A peer runs only with the command `local` and --hubs {PEER_COUNT}.")
+        if len(self._plan.hubs) != PEER_COUNT:
+            raise click.UsageError(f"A peer runs only with --hubs {PEER_COUNT}.")
+        (plan_directory / SECRET_FILE_NAME).write_text(secrets.token_hex())
 
     @contextlib.contextmanager
     def run_nodes(self, host: str, plan_directory: Path, data_directory: Path) -> Iterator[Records]:
-        with run_store(self.store_type) as (self.store, client):
-            (data_directory / CLIENT_FILE_NAME).write_bytes(pickle.dumps(client))
-            for site in self._plan.sites if self.client_type is MirrorClient else []:
-                (directory := data_directory / site.name).mkdir()
-                mirror = multiprocessing.get_context("spawn").Process(target=run_mirror, args=(client, directory))
-                mirror.start()
-                self.store.stack.callback(mirror.join)
-                self.store.stack.callback(mirror.kill)
+        shutil.copy(plan_directory / SECRET_FILE_NAME, data_directory)
+        store = self._create_store(host, data_directory)
+        with store.stack:
+            store.start_nodes()
+            for site in self._plan.sites:
+                if site.host == host and self.client_type is MirrorClient:
+                    (data_directory / site.name).mkdir()
+                    arguments = (site.name, data_directory)
+                    mirror = multiprocessing.get_context("spawn").Process(target=self._run_mirror, args=arguments)
+                    mirror.start()
+                    store.stack.callback(mirror.join)
+                    store.stack.callback(mirror.kill)
             yield Records()
 
     def open_client(self, agent: str, site: str, data_directory: Path) -> DownloadingClient:
-        client = pickle.loads((data_directory / CLIENT_FILE_NAME).read_bytes())
-        return self.client_type(client, agent, data_directory / site)
+        return self.client_type(self._open_bucket(site, data_directory), agent, data_directory / site)
+
+    def _run_mirror(self, site: str, data_directory: Path) -> None:
+        run_mirror(self._open_bucket(site, data_directory), data_directory / site)
+
+    def _create_store(self, host: str, data_directory: Path) -> Garage | SeaweedCluster:
+        hosts, secret = tuple(hub.host for hub in self._plan.hubs), (data_directory / SECRET_FILE_NAME).read_text()
+        return self.store_type(data_directory, self._plan.hubs[0].port, contextlib.ExitStack(), hosts, host, secret)
+
+    def _open_bucket(self, site_name: str, data_directory: Path) -> Bucket:
+        """Wait until every node answers, so that a run begins at the site's nearest node."""
+        site = next(site for site in self._plan.sites if site.name == site_name)
+        store = self._create_store(site.host, data_directory)
+        nearest_index = self._plan.hubs.index(self._plan.get_nearest_hub(site))
+        clients = [store.create_client((nearest_index + offset) % PEER_COUNT) for offset in range(PEER_COUNT)]
+        for client in clients:
+            retry_call(client.list_keys)
+        return Bucket(clients)
 
 
 class GarageDownloads(PeerSystem):
@@ -127,8 +192,8 @@ class GarageMirrors(PeerSystem):
 
 
 class SeaweedDownloads(PeerSystem):
-    store_type, client_type = SeaweedFiler, DownloadingClient
+    store_type, client_type = SeaweedCluster, DownloadingClient
 
 
 class SeaweedMirrors(PeerSystem):
-    store_type, client_type = SeaweedFiler, MirrorClient
+    store_type, client_type = SeaweedCluster, MirrorClient
