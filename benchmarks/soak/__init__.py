@@ -1,0 +1,1 @@
+"""A long run under load, prunes and restarts, which fails if a resource or a latency grows."""
