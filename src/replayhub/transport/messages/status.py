@@ -1,6 +1,6 @@
 """Status and listing messages, which hubs and sites both answer."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -11,6 +11,7 @@ from replayhub.transport.messages.base import Names, Request
 MAX_REPORT_AGE_SECONDS = 300.0
 
 NodeState = Literal["starting", "recovering", "ready", "leaving", "drained"]
+Timestamp = Annotated[float, msgspec.Meta(ge=0, le=1e12)]  # Excludes NaN and infinity, whose age cannot be displayed.
 
 
 class LinkStatus(msgspec.Struct):
@@ -26,7 +27,7 @@ class AgentStatus(msgspec.Struct):
     name: str
     backlog_count: int  # Adds that no pull of this agent has passed yet; an upper bound on its unlearned segments.
     uncommitted_count: int
-    last_pull_time: float | None
+    last_pull_time: Timestamp | None
     rejections: dict[str, str]  # Reasons by segment ID.
 
 
@@ -41,13 +42,13 @@ class NodeStatus(msgspec.Struct, kw_only=True, tag_field="role"):
     free_bytes: int
     links: list[LinkStatus]
     output_bytes_per_second: float = 0.0  # Of the network. A site counts only what it prefetches.
-    credential_expiry_time: float | None = None
+    credential_expiry_time: Timestamp | None = None
 
 
 class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     outbox_count: int
     outbox_bytes: int
-    oldest_queued_time: float | None
+    oldest_queued_time: Timestamp | None
     prefetch_backlog_count: int
     downloaded_bytes: int  # Received from hubs by this process, abandoned transfers included.
     agents: list[AgentStatus]
