@@ -21,9 +21,9 @@ from benchmarks.transfers.load import (
 )
 from benchmarks.transfers.table import Figures
 
-SAVE_COUNT = 9
+SAVE_COUNT = 15
 WRITER_COUNT = 8
-SAVES_PER_WRITER = 3
+SAVES_PER_WRITER = 8  # Long enough to include background work, such as moving replicas to their homes.
 SERVING_READER_COUNT = 32
 LOAD_SECONDS = 3.0
 RAMP_UP_SECONDS = 0.5
