@@ -14,6 +14,7 @@ REPLICA_COUNT = 2
 
 
 class Turnaround(NamedTuple):
+    end_time: float
     is_fast: bool
     save_seconds: float  # (a)
     delivery_seconds: float  # (b)
@@ -61,6 +62,7 @@ class Run:
                     cutoff_time = entry.end_time - PROPAGATION_SECONDS
                     required_count = bisect.bisect_right(indexes, cutoff_time, key=self.saved_times.__getitem__)
                     yield Turnaround(
+                        entry.end_time,
                         entry.is_fast,
                         self._apply_timeout(self.saved_times.get(entry.index, math.inf) - entry.end_time),
                         self._apply_timeout(completion_times[required_count] - entry.end_time),

@@ -11,7 +11,7 @@ import msgspec
 from benchmarks.rounds.host import run_host
 from benchmarks.rounds.probe import LOOPBACK_HOST
 from benchmarks.rounds.records import RecordsFile
-from benchmarks.rounds.report import print_report, render_plot
+from benchmarks.rounds.report import print_report, print_window, render_plot
 from benchmarks.rounds.schedule import Plan, Workload, assign_nodes, create_rounds
 from benchmarks.rounds.system import load_system
 from replayhub import ReplayHubError
@@ -157,9 +157,14 @@ def run_on_host(
 @main.command("report")
 @click.argument("records_files", type=PATH, nargs=-1, required=True)
 @click.option("--plot", "plot_path", type=PATH, help="SVG file to which the percentiles are written.")
-def report_runs(records_files: tuple[Path, ...], plot_path: Path | None) -> None:
+@click.option("--window", "windows", type=(float, float), multiple=True, help="Start and end of a period, in seconds.")
+def report_runs(
+    records_files: tuple[Path, ...], plot_path: Path | None, windows: tuple[tuple[float, float], ...]
+) -> None:
     """Merge the records files of one or more runs, verify them, and print the figures."""
     files = [read_json(path, RecordsFile) for path in records_files]
     print_report(files)
+    for window in windows:
+        print_window(files, *window)
     if plot_path:
         plot_path.write_text(render_plot(files))

@@ -72,6 +72,16 @@ def print_messages(title: str, messages: Sequence[str]) -> None:
         click.echo("\n  ".join([f"{title}: {len(messages)}", *messages[:MAX_MESSAGE_COUNT]]))
 
 
+def print_window(files: Sequence[RecordsFile], start_time: float, stop_time: float) -> None:
+    """Print the figures of the rounds that end in one period, such as that of a fault."""
+    rows = (row for run in group_runs(files) for row in run.compute_turnarounds())
+    seconds = [row.total_seconds for row in rows if start_time <= row.end_time < stop_time]
+    figures = (
+        f", p50 {1000 * compute_percentile(seconds, 50):.1f} ms, max {1000 * max(seconds):.1f} ms" if seconds else ""
+    )
+    click.echo(f"{start_time:g} to {stop_time:g} s: {len(seconds)} rounds{figures}")
+
+
 def print_report(files: Sequence[RecordsFile]) -> None:
     """Print the figures, with p99 round turnaround last. If a run is void, print none and exit with status 1."""
     runs = group_runs(files)

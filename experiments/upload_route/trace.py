@@ -79,10 +79,8 @@ def load_saves(paths):
 def print_summary(paths):
     stages = defaultdict(list)
     for spans in load_saves(paths):
-        end_time = next(span["end"] for span in spans if span["name"] == "save_payload")
         for span in spans:
-            if span["end"] <= end_time:  # The others are downloads.
-                stages[f"{span['role']}: {span['name']}{'' if span['is_complete'] else ', aborted'}"].append(span)
+            stages[f"{span['role']}: {span['name']}{'' if span['is_complete'] else ', aborted'}"].append(span)
     print(f"{'milliseconds':<42}{'count':>6}{'start p50':>10}{'end p50':>10}{'end p90':>10}{'end p99':>10}")
     for stage, spans in sorted(stages.items(), key=lambda item: compute_percentile([s["end"] for s in item[1]], 50)):
         columns = [("start", 50), ("end", 50), ("end", 90), ("end", 99)]

@@ -16,7 +16,7 @@ from benchmarks.rounds.barrier import agree_on_start_time
 from benchmarks.rounds.cli import WORKLOAD_OPTIONS, create_plan, write_plan
 from benchmarks.rounds.load import create_payload
 from benchmarks.rounds.records import Delivery, Records, RecordsFile, RoundRecord
-from benchmarks.rounds.report import print_report
+from benchmarks.rounds.report import print_report, print_window
 from benchmarks.rounds.schedule import Round, Workload, create_rounds
 from replayhub.deployment.local_network import reserve_ports
 
@@ -82,7 +82,7 @@ def test_p99_counts_unfinished_rounds(infinite_count, expected):
 
 
 def test_turnaround_starts_at_scheduled_end_and_requires_segments_saved_five_seconds_earlier(file):
-    assert list(Run([file]).compute_turnarounds()) == [(False, 1, 3), (True, 2, 0)]
+    assert list(Run([file]).compute_turnarounds()) == [(20, False, 1, 3), (14, True, 2, 0)]
 
 
 @pytest.mark.parametrize(("saved_time", "handed_time"), [(None, 23), (81, 23), (21, 81)])
@@ -116,6 +116,12 @@ def test_violation_voids_run(file, capsys, inject_fault, expected):
 def test_report_pools_runs(file, capsys):
     print_report([file, replace(file, plan=replace(file.plan, run_id="other"))])
     assert "3000.0 ms over 4 rounds (provisional" in capsys.readouterr().out.splitlines()[-1]
+
+
+def test_window_contains_only_its_rounds(file, capsys):
+    print_window([file], 15, 25)
+    print_window([file], 25, 35)
+    assert capsys.readouterr().out == "15 to 25 s: 1 rounds, p50 3000.0 ms, max 3000.0 ms\n25 to 35 s: 0 rounds\n"
 
 
 def test_report_rejects_inconsistent_files(file):
