@@ -16,6 +16,7 @@ SCENARIOS = {
     "agent": agent.run_scenario,
     "payloads": payloads.run_scenario,
     "rebuild": payloads.run_rebuild_scenario,
+    "rebuild-large": payloads.run_large_rebuild_scenario,
     "prune-latency": prune.run_latency_scenario,
     "prune-space": prune.run_space_scenario,
 }

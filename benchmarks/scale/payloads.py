@@ -1,5 +1,6 @@
 """Every segment of the history has two real files, so that start-up, scrub, verify, pull and repair meet that count."""
 
+import dataclasses
 import functools
 import json
 import os
@@ -9,6 +10,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import numpy as np
 from blake3 import blake3
 
 import replayhub
@@ -29,15 +31,19 @@ from benchmarks.scale.network import (
     wait_until,
 )
 from benchmarks.scale.restart import measure_restart
+from benchmarks.scale.upload_probe import save_segment
 from replayhub.catalog.vectors import VectorSummary
 from replayhub.client.listing import iterate_segments
 from replayhub.deployment.local_network import LocalNode
 from replayhub.hub.repair import TOPOLOGY_INTERVAL_SECONDS
+from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.status import ListSegments
 from replayhub.transport.messages.sync import Sync
 
 DELETED_FILE_COUNT = 3000
 PULLED_COUNT = 3000
+LARGE_SEGMENT_COUNT = 150
+LARGE_SEGMENT_BYTES = 40_000_000
 
 
 def _wait_until_replicated(hubs: list[LocalNode], segment_count: int) -> None:
@@ -109,27 +115,44 @@ def _wait_for_replicas(hub: LocalNode, expected_count: int, interval_seconds: fl
         wait_until(is_report_due, f"more than {replica_count} replicas", 0.5)
 
 
-def run_rebuild_scenario(scale: Scale, duration_seconds: float) -> None:
+def _measure_rebuild(hubs: list[LocalNode], segment_count: int, duration_seconds: float) -> None:
     """Replace one hub's disk with an empty one, and wait until the hub has all its replicas again."""
+    hub = hubs[0]
+    hub.kill()
+    lost_ids = {path.name for path in _list_files(hub)}
+    shutil.rmtree(hub.directory / "data")
+    with report_duration(f"empty disk until {len(lost_ids):,} replicas are restored and confirmed"):
+        with report_duration("empty disk until ready"):
+            hub.start("--rebuild")
+            wait_until(lambda: get_status(hub).state == "ready", "a recovered catalog", 0.2)
+        require(get_status(hub).segment_count == segment_count, "a complete catalog once the hub is ready")
+        _wait_for_replicas(hub, len(lost_ids), duration_seconds)
+        _wait_until_replicated(hubs, segment_count)
+    report_figure("the rebuilt hub's CPU time", read_cpu_seconds(hub), "s")
+    report_figure("hubs' peak resident memory", max(map(read_peak_megabytes, hubs)), "MB")
+    paths = _list_files(hub)
+    require({path.name for path in paths} == lost_ids, "exactly the lost replicas")
+    require(all(blake3(path.read_bytes()).hexdigest() == path.name for path in paths), "correct bytes")
+
+
+def run_rebuild_scenario(scale: Scale, duration_seconds: float) -> None:
     with create_network(scale) as network:
         hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
         start_with_payloads(hubs, site, scale.segment_count)
-        hub = hubs[0]
-        hub.kill()
-        lost_ids = {path.name for path in _list_files(hub)}
-        shutil.rmtree(hub.directory / "data")
-        with report_duration(f"empty disk until {len(lost_ids):,} replicas are restored and confirmed"):
-            with report_duration("empty disk until ready"):
-                hub.start("--rebuild")
-                wait_until(lambda: get_status(hub).state == "ready", "a recovered catalog", 0.2)
-            require(get_status(hub).segment_count == scale.segment_count, "a complete catalog once the hub is ready")
-            _wait_for_replicas(hub, len(lost_ids), duration_seconds)
-            _wait_until_replicated(hubs, scale.segment_count)
-        report_figure("the rebuilt hub's CPU time", read_cpu_seconds(hub), "s")
-        report_figure("hubs' peak resident memory", max(map(read_peak_megabytes, hubs)), "MB")
-        paths = _list_files(hub)
-        require({path.name for path in paths} == lost_ids, "exactly the lost replicas")
-        require(all(blake3(path.read_bytes()).hexdigest() == path.name for path in paths), "correct bytes")
+        _measure_rebuild(hubs, scale.segment_count, duration_seconds)
+
+
+def run_large_rebuild_scenario(scale: Scale, duration_seconds: float) -> None:
+    """The byte rate of a rebuild: there is no history, and every segment has 40 MB."""
+    with create_network(dataclasses.replace(scale, segment_count=0)) as network:
+        hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
+        start_nodes(hubs)
+        payload = np.random.default_rng().integers(2**63, size=LARGE_SEGMENT_BYTES // 8)
+        for number in range(LARGE_SEGMENT_COUNT):
+            payload[0] = number
+            save_segment(create_site_channel(site, hubs[0]), encode_segment({"payload": payload}, "large"))
+        _wait_until_replicated(hubs, LARGE_SEGMENT_COUNT)
+        _measure_rebuild(hubs, LARGE_SEGMENT_COUNT, duration_seconds)
 
 
 def run_scenario(scale: Scale, duration_seconds: float) -> None:
