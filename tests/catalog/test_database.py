@@ -7,7 +7,7 @@ import pytest
 from benchmarks.scale.history import open_database
 from replayhub.catalog.database import FORMAT_VERSION, Database, DatabaseDamagedError
 from replayhub.concurrency import cancel_tasks, run_in_thread
-from replayhub.errors import ConfigurationError, ConflictError
+from replayhub.errors import ConfigurationError, ConflictError, StorageFullError
 from tests.catalog.helpers import run_async
 
 
@@ -78,3 +78,20 @@ def test_overwritten_file_is_reported_as_damaged(tmp_path):
     (tmp_path / "catalog.db").write_bytes(b"\xa5" * 8192)
     with pytest.raises(DatabaseDamagedError):
         Database(tmp_path / "catalog.db", run_in_thread)
+
+
+@run_async
+async def test_full_disk_during_a_statement_fails_only_its_group_commit(tmp_path):
+    """SQLite then rolls back the whole transaction, savepoints included."""
+
+    def write_past_the_limit(transaction):
+        transaction.execute("CREATE TABLE filler (content)")
+        transaction.execute("PRAGMA max_page_count = 100")
+        transaction.execute("INSERT INTO filler VALUES (?)", bytes(1_000_000))
+
+    async with open_database(tmp_path / "catalog.db") as database:
+        writes = database.set_value("first", 1), database.write(write_past_the_limit), database.set_value("last", 2)
+        results = await asyncio.gather(*writes, return_exceptions=True)
+        assert list(map(type, results)) == [StorageFullError] * 3
+        await database.set_value("later", 3)
+        assert [database.get_value(key, int) for key in ("first", "last", "later")] == [None, None, 3]

@@ -200,11 +200,14 @@ class Database(Reader):
         self._writer.execute("BEGIN IMMEDIATE")
         for operation, future in batch:
             transaction = Transaction(self._writer, self.report_damage)
+            # Not `with self._writer`: a full disk removes the savepoint, and apsw then raises SQLError, not FullError.
+            self._writer.execute("SAVEPOINT operation")
             try:
-                with self._writer:  # A savepoint: a refused operation does not affect the others.
-                    completed.append((future, operation(transaction), transaction.callbacks))
-            except ReplayHubError as error:
+                completed.append((future, operation(transaction), transaction.callbacks))
+            except ReplayHubError as error:  # A refused operation does not affect the others.
+                self._writer.execute("ROLLBACK TO operation")
                 future.set_exception(error)
+            self._writer.execute("RELEASE operation")
         if self._writer.total_changes() == change_count:
             self._writer.execute("COMMIT")
         else:
