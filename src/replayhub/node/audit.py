@@ -26,8 +26,8 @@ from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, Record
 logger = logging.getLogger(__name__)
 
 PAGE_ID_COUNT = 8192  # The unit of comparison and repair. It is large, so that a pass needs few requests.
-SLICE_ID_COUNT = 512  # The unit of work on the event loop. It is small, so that requests are not delayed.
-SLICE_INTERVAL_SECONDS = 0.002
+SLICE_ID_COUNT = 256  # The unit of work on the event loop. It is small, so that requests are not delayed.
+SLICE_INTERVAL_SECONDS = 0.001
 FAN_OUT = 32
 REPAIR_BATCH_SIZE = 256
 MIN_PAGE_INTERVAL_SECONDS = 0.25
@@ -40,8 +40,8 @@ Range = tuple[int, int]
 
 
 def _count_records(stream: int, id_count: int) -> int:
-    """Return how many records of `stream` hold at most `id_count` IDs."""
-    return id_count // MAX_IDS_PER_PRUNE if get_kind(stream) == Kind.PRUNE else id_count
+    """Return how many records of `stream` hold at most `id_count` IDs, but at least one."""
+    return max(1, id_count // MAX_IDS_PER_PRUNE) if get_kind(stream) == Kind.PRUNE else id_count
 
 
 async def _iterate_slices(catalog: Catalog, stream: int, first: int, last: int) -> AsyncIterator[range]:
@@ -123,6 +123,8 @@ class CatalogAuditor:
     async def repair_damaged_rows(self) -> None:
         """Replace a batch of the rows that failed their checksum, from the first hubs that have them."""
         catalog = self._catalog
+        if not catalog.damaged_positions:
+            return
         links = list(self._links)  # Not only those that are up: a damaged row can be why every sync fails.
         for link in sorted(self._generator.sample(links, len(links)), key=lambda link: not link.is_up):
             dots = [catalog.get_dot(position) for position in catalog.damaged_positions[:REPAIR_BATCH_SIZE]]
