@@ -8,7 +8,7 @@ import urllib.parse
 import urllib.request
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from typing import cast
+from typing import Any, cast
 
 import msgspec
 import urllib3
@@ -26,10 +26,20 @@ from replayhub.transport.messages.base import (
     get_request_path,
     get_response_type,
 )
+from replayhub.transport.proxy_url import normalize_proxy_url
 from replayhub.transport.responses import decode_error, decode_response
 
 INACTIVITY_TIMEOUT_SECONDS = 30.0
 DOWNLOAD_CHUNK_BYTES = 1024 * 1024
+
+
+class _TlsSocket(ssl.SSLSocket):
+    def send(self, data: Any, flags: int = 0) -> int:
+        """A node closes the connection of a refused upload. urllib3 reads the refusal only after a BrokenPipeError."""
+        try:
+            return super().send(data, flags)
+        except ssl.SSLEOFError as error:
+            raise BrokenPipeError from error
 
 
 @functools.lru_cache(maxsize=64)
@@ -39,6 +49,7 @@ def _get_pool(_process_id: int, ca_certificate: str, proxy_url: str | None) -> u
         context = ssl.create_default_context(cadata=ca_certificate)
     except (ssl.SSLError, TypeError) as error:
         raise ConfigurationError("The kit's ca_certificate is not a PEM certificate. Copy the kit again.") from error
+    context.sslsocket_class = _TlsSocket
     if proxy_url is None:
         return urllib3.PoolManager(num_pools=64, maxsize=32, ssl_context=context)
     credentials = urllib3.util.parse_url(proxy_url).auth
@@ -80,7 +91,8 @@ class BlockingChannel:
         host = urllib.parse.urlsplit(self.url).hostname or ""
         if self.kit.role == "agent" or host in {"127.0.0.1", "localhost"} or urllib.request.proxy_bypass(host):
             return None
-        return urllib.request.getproxies().get("https")
+        proxy_url = urllib.request.getproxies().get("https")
+        return proxy_url and normalize_proxy_url(proxy_url, "HTTPS_PROXY")
 
     @contextlib.contextmanager
     def _open_response(

@@ -29,6 +29,7 @@ from replayhub.transport.messages.base import (
     get_request_path,
     get_response_type,
 )
+from replayhub.transport.proxy_url import normalize_proxy_url
 from replayhub.transport.responses import decode_error, decode_response
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
 
@@ -78,7 +79,7 @@ def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
     for certificate in trusted_pem.split(ssl.PEM_HEADER)[1:]:
         builder = builder.add_root_certificate_pem((ssl.PEM_HEADER + certificate).encode())
     if proxy_url:
-        builder = builder.proxy(ProxyBuilder.all(proxy_url))
+        builder = builder.proxy(ProxyBuilder.all(normalize_proxy_url(proxy_url, "proxy_url")))
     return (
         builder.runtime_multithreaded(True)
         .https_only(True)
@@ -106,8 +107,10 @@ def _translate_client_errors(url: str) -> Iterator[None]:
         cause = causes[-1]["message"] if causes else str(error)
         explanation = next((text for keyword, text in _EXPLANATIONS.items() if keyword in cause), cause)
         raise UnreachableError(f"Cannot reach {url}: {explanation}.") from error
-    if task.cancelling() > cancellation_count:
-        raise asyncio.CancelledError  # A call to pyreqwest sometimes returns its result despite a cancellation.
+    finally:
+        # pyreqwest can drop a cancellation that coincides with the call's result or error.
+        if task.cancelling() > cancellation_count:
+            raise asyncio.CancelledError
 
 
 class _RequestBody:

@@ -16,7 +16,7 @@ class Kit(msgspec.Struct, frozen=True, kw_only=True):
     role: Literal["agent", "operator"]
     network_id: str
     token: Annotated[str, msgspec.Meta(pattern=r"\A[!-~]+\Z")]
-    ca_certificate: str
+    ca_certificate: Annotated[str, msgspec.Meta(min_length=1)]  # If empty, `ssl` would trust the host's roots.
     memory_map: bool = True  # An agent maps the site's files if it can open them. Otherwise it uses HTTPS.
     urls: Annotated[dict[Name, NodeUrl], msgspec.Meta(min_length=1)]  # By name: the agent's site, or the hubs.
 
