@@ -138,10 +138,16 @@ class _NodeProcess:
     def run(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-        with contextlib.closing(self._data):
-            uvloop.run(self._serve_until_signal(create_node, listen, thread_count))
+        tls_paths = self._directory.certificate_path, self._directory.key_path
+        with (
+            contextlib.closing(self._data),
+            contextlib.closing(Endpoint(*parse_address(listen), *tls_paths)) as endpoint,
+        ):
+            uvloop.run(self._serve_until_signal(create_node, endpoint, listen, thread_count))
 
-    async def _serve_until_signal(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
+    async def _serve_until_signal(
+        self, create_node: NodeFactory, endpoint: Endpoint, listen: str, thread_count: int
+    ) -> None:
         loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
         loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
 
@@ -160,8 +166,6 @@ class _NodeProcess:
 
         if os.environ.get(PARENT_PIPE_VARIABLE):
             loop.add_reader(sys.stdin, handle_parent_exit)
-        host, port = parse_address(listen)
-        endpoint = Endpoint(host, port, self._directory.certificate_path, self._directory.key_path)
         while not stop_requested.is_set():
             try:
                 with self._open_environment() as environment:
@@ -170,7 +174,7 @@ class _NodeProcess:
                     renewer = renewal.CredentialRenewer(node, self._directory, self._dialer, endpoint)
                     async with node.run(), endpoint.serve(application, thread_count):
                         logger.info("%s is listening on %s.", node.name, listen)
-                        node.start_task(application.connections.enforce_limits(port))
+                        node.start_task(application.connections.enforce_limits(endpoint.port))
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         node.start_task(repeat_forever(renewer.check_credentials, renewal.CHECK_INTERVAL_SECONDS))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.

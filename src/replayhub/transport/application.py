@@ -137,7 +137,8 @@ class Exchange:
         self.streamed_bytes += len(chunk)
         try:
             async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
-                await self._writer.write_bytes(chunk)
+                # Granian converts a memoryview one element at a time.
+                await self._writer.write_bytes(bytes(chunk) if isinstance(chunk, memoryview) else chunk)
         except (TimeoutError, RSGIProtocolClosed) as error:
             raise UnreachableError("The client stopped reading the response.") from error
 

@@ -20,33 +20,42 @@ from granian.server.embed.asyncio import Server
 from replayhub.config_files import read_text
 from replayhub.errors import ConfigurationError
 from replayhub.transport.application import Application
+from replayhub.transport.descriptors import borrow_sockets, list_descriptors
 
 IDLE_CONNECTION_MILLISECONDS = 600_000
+UNREAD_RESPONSE_MILLISECONDS = 60_000
 DRAIN_TIMEOUT_SECONDS = 8.0
-RELOAD_OVERLAP_SECONDS = 1.0
+START_POLL_SECONDS = 0.005
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
 
 
 class Endpoint:
     def __init__(self, host: str, port: int, certificate_path: Path, key_path: Path) -> None:
         """Check what Granian would report unclearly or not at all."""
-        self._port = port
+        self.port = port
         self._certificate_path = certificate_path
         self._key_path = key_path
         self.certificate_pem = self._load_certificate()
         self._servers: dict[Server, asyncio.Task[None]] = {}
+        self._port_lock = socket.socket(socket.AF_UNIX)
         try:
             family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
             # SO_REUSEPORT would share a port that is in use. Granian's IPv6 sockets also accept IPv4.
             socket.create_server(address, family=family, dualstack_ipv6=family == socket.AF_INET6).close()
+            # An abstract name excludes a node that has passed this check, and is not listening yet.
+            self._port_lock.bind(f"\0replayhub {address[0]} {port}")
         except OSError as error:
+            self.close()
             raise ConfigurationError(f"Cannot listen on {host}:{port}: {error.strerror}. Change 'listen'.") from error
         self._ip_address = str(address[0])
+
+    def close(self) -> None:
+        self._port_lock.close()
 
     @contextlib.asynccontextmanager
     async def serve(self, application: Application, thread_count: int) -> AsyncIterator[None]:
         """Serve until the context exits. Then give the transfers in progress time to finish."""
-        self._start_servers([application] * thread_count)
+        await self._start_servers([application] * thread_count)
         try:
             yield
             await application.drain_transfers(DRAIN_TIMEOUT_SECONDS)
@@ -57,8 +66,7 @@ class Endpoint:
     async def reload_certificate(self) -> None:
         """Give new connections the present certificate file. Requests in progress finish on the old servers."""
         self.certificate_pem, old_servers = self._load_certificate(), list(self._servers)
-        self._start_servers([server.target for server in old_servers])
-        await asyncio.sleep(RELOAD_OVERLAP_SECONDS)  # Granian does not report when a server is listening.
+        await self._start_servers([server.target for server in old_servers])
         await self._stop_servers(old_servers)
 
     def _load_certificate(self) -> str:
@@ -69,9 +77,32 @@ class Endpoint:
             raise ConfigurationError(f"Cannot load {certificate_path} with the key {key_path}: {error}.") from error
         return read_text(certificate_path)
 
-    def _start_servers(self, applications: list[Any]) -> None:
-        for server in map(self._create_server, applications):
-            self._servers[server] = asyncio.create_task(server.serve())
+    async def _start_servers(self, applications: list[Any]) -> None:
+        """Return once each new server is listening, which Granian does not report."""
+        expected_count = self._configure_listeners() + len(applications)
+        servers = list(map(self._create_server, applications))
+        tasks = [asyncio.create_task(server.serve()) for server in servers]
+        self._servers.update(zip(servers, tasks, strict=True))
+        async with contextlib.AsyncExitStack() as cleanup:
+            cleanup.push_async_callback(self._stop_servers, servers)
+            while self._configure_listeners() < expected_count:
+                ended_tasks, _ = await asyncio.wait(tasks, timeout=START_POLL_SECONDS)
+                if errors := [str(task.exception()).partition("\n")[0] for task in ended_tasks]:
+                    raise ConfigurationError(f"Cannot serve on port {self.port} with {self._key_path}: {errors[0]}.")
+            cleanup.pop_all()
+
+    def _configure_listeners(self) -> int:
+        """Return the number of listeners, and set the timeout that their connections inherit.
+
+        Granian has no write timeout, and aborts a response only after the client has read the buffered part.
+        """
+        listener_count = 0
+        for borrowed in borrow_sockets(list_descriptors(), self.port):
+            with contextlib.suppress(OSError):
+                if borrowed.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+                    listener_count += 1
+                    borrowed.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_RESPONSE_MILLISECONDS)
+        return listener_count
 
     async def _stop_servers(self, servers: list[Server]) -> None:
         for server in servers:
@@ -83,7 +114,7 @@ class Endpoint:
         return Server(
             application,
             address=self._ip_address,
-            port=self._port,
+            port=self.port,
             http=HTTPModes.http1,
             http1_settings=HTTP1Settings(header_read_timeout=IDLE_CONNECTION_MILLISECONDS),
             websockets=False,
