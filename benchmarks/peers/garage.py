@@ -83,7 +83,7 @@ class Garage(Store):
         if 0 in directories:
             self._configure_cluster(directories[0] / "garage.toml", client)
         retry_call(client.list_keys)
-        return client
+        return self.create_client(0)  # Unlike `client`, it can still be pickled.
 
     def create_client(self, index: int) -> GarageClient:
         key_id = f"GK{blake3(self.secret.encode()).hexdigest(12)}"

@@ -3,7 +3,7 @@
 import functools
 import os
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from benchmarks.peers.http_client import HttpClient
@@ -24,7 +24,8 @@ class TlsStore(Store):
     def provision_nodes(self) -> HttpClient:
         """Write credentials, and return a client with which the sites reach a server that has hub-1's certificate."""
         inventory = create_local_inventory(PEER_COUNT, SITE_COUNT, self.base_port)
-        inventory.sites[0].preferred_hub = "hub-1"
+        for site, hub in zip(inventory.sites, inventory.hubs, strict=False):
+            site.preferred_hub = hub.name
         provision_network(self.directory, inventory)
         sites = [NodeDirectory(self.directory / site.name) for site in inventory.sites]
         tokens = tuple(site.token_path.read_text().strip() for site in sites)
@@ -35,17 +36,20 @@ class TlsStore(Store):
 class Hubs(TlsStore):
     """A PUT to a hub, which answers once two hubs have verified and synced the segment and its catalog record."""
 
-    running_site: str | None = None
+    running_sites: tuple[str, ...] = ()
 
     def start_nodes(self) -> HttpClient:
-        client = self.provision_nodes()
+        self._client = self.provision_nodes()
         network = self.stack.enter_context(LocalNetwork(self.directory))
         network.nodes = {
-            name: node for name, node in network.nodes.items() if node.role == "hub" or name == self.running_site
+            name: node for name, node in network.nodes.items() if node.role == "hub" or name in self.running_sites
         }
         network.start_nodes()
         self.process_ids = [node.process.pid for node in network.nodes.values()]
-        return client
+        return self._client
+
+    def create_client(self, index: int) -> HttpClient:
+        return replace(self._client, base_url=f"https://127.0.0.1:{self.base_port + index}{SEGMENTS_PATH}")
 
 
 @dataclass(frozen=True)
@@ -70,7 +74,12 @@ class PublishingClient(HttpClient):
 class HubsWithSite(Hubs):
     """`publish` until "saved". It adds encoding, hashing and a third synced copy in the site's outbox."""
 
-    running_site = "site-1"
+    running_sites = ("site-1", "site-2", "site-3")
 
     def start_nodes(self) -> PublishingClient:
-        return PublishingClient(**vars(super().start_nodes()), kit_path=self.directory / "site-1" / "agent.toml")
+        super().start_nodes()
+        return self.create_client(0)
+
+    def create_client(self, index: int) -> PublishingClient:
+        kit_path = self.directory / self.running_sites[index] / "agent.toml"
+        return PublishingClient(**vars(super().create_client(index)), kit_path=kit_path)

@@ -78,6 +78,10 @@ class Store:
         """Start the nodes of `local_host`, and return a client once the store is ready."""
         raise NotImplementedError
 
+    def create_client(self, index: int) -> StoreClient | None:
+        """Return a client of one node, or None if the store chooses the node itself."""
+        return None
+
     def create_node_directories(self) -> dict[int, Path]:
         """Return a new directory for each node of `local_host`, by node index."""
         indexes = [index for index, host in enumerate(self.hosts) if host == self.local_host]

@@ -8,7 +8,7 @@ from benchmarks.peers.garage import Garage, SmallBlockGarage
 from benchmarks.peers.hubs import Hubs, HubsWithSite
 from benchmarks.peers.nats_store import Nats
 from benchmarks.peers.nginx import Nginx
-from benchmarks.peers.seaweedfs import SeaweedFiler, SeaweedVolumes
+from benchmarks.peers.seaweedfs import SeaweedCluster, SeaweedFiler, SeaweedVolumes
 from benchmarks.transfers.scenarios import measure_durable_writes, measure_saves, measure_serving
 from benchmarks.transfers.table import compare_alternately, runs_option
 from replayhub.units import parse_size
@@ -20,6 +20,7 @@ STORES = {
     "garage-1MiB": SmallBlockGarage,
     "seaweedfs-volume": SeaweedVolumes,
     "seaweedfs-filer": SeaweedFiler,
+    "seaweedfs-filers": SeaweedCluster,
     "nats": Nats,
 }
 

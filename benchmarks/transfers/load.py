@@ -24,6 +24,7 @@ CONTEXT.set_forkserver_preload([__name__, "benchmarks.peers.garage", "benchmarks
 
 _start_barrier: Any = None
 _stop_event: Any = None
+_process_index = 0
 
 
 @dataclass
@@ -49,7 +50,8 @@ def create_object(size: int) -> tuple[str, bytes]:
     return segment.id, b"".join(segment.buffers)
 
 
-def upload_objects(client: StoreClient, object_count: int, size: int, max_seconds: float) -> ClientResult:
+def upload_objects(clients: list[StoreClient], object_count: int, size: int, max_seconds: float) -> ClientResult:
+    client = clients[_process_index % len(clients)]
     retry_call(lambda: client.prepare_upload(*create_object(1000))())  # Opens the connection.
     objects = (create_object(size) for _ in range(object_count))
     uploads = {object_id: client.prepare_upload(object_id, data) for object_id, data in objects}
@@ -85,9 +87,11 @@ def download_until_stopped(client: StoreClient, object_ids: dict[str, str], smal
     return result
 
 
-def _initialize_process(cores: set[int], start_barrier: Any, stop_event: Any) -> None:
-    global _start_barrier, _stop_event
+def _initialize_process(cores: set[int], start_barrier: Any, stop_event: Any, process_count: Any) -> None:
+    global _start_barrier, _stop_event, _process_index
     _start_barrier, _stop_event = start_barrier, stop_event
+    with process_count.get_lock():
+        _process_index, process_count.value = process_count.value, process_count.value + 1
     os.sched_setaffinity(0, cores)
 
 
@@ -102,7 +106,8 @@ def run_clients(
         if future.exception():
             start_barrier.abort()
 
-    with ProcessPoolExecutor(client_count, CONTEXT, _initialize_process, (cores, start_barrier, stop_event)) as pool:
+    shared_state = cores, start_barrier, stop_event, CONTEXT.Value("i")
+    with ProcessPoolExecutor(client_count, CONTEXT, _initialize_process, shared_state) as pool:
         futures = [pool.submit(function, *arguments) for _ in range(client_count)]
         for future in futures:
             future.add_done_callback(abort_on_failure)

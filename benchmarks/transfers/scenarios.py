@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from benchmarks.peers.store import Store, StoreClient, run_store
+from benchmarks.peers.store import PEER_COUNT, Store, StoreClient, run_store
 from benchmarks.transfers.load import (
     ClientResult,
     create_object,
@@ -38,9 +38,16 @@ SERVING_CORES = set(_CORES[:4])
 
 
 def save_sequentially(client: StoreClient, size: int) -> ClientResult:
-    with run_clients(1, WRITER_CORES, upload_objects, client, SAVE_COUNT, size, LOAD_SECONDS) as results:
+    with run_clients(1, WRITER_CORES, upload_objects, [client], SAVE_COUNT, size, LOAD_SECONDS) as results:
         pass
     return results[0]
+
+
+def save_concurrently(clients: list[StoreClient], size: int) -> tuple[list[ClientResult], float]:
+    """Spread the writers over `clients`, and return their results and their total MB/s."""
+    with run_clients(WRITER_COUNT, LOAD_CORES, upload_objects, clients, SAVES_PER_WRITER, size, 60) as writers:
+        start_time = time.monotonic()
+    return writers, compute_rates(writers, start_time, size)[0]
 
 
 @contextlib.contextmanager
@@ -58,23 +65,27 @@ def compute_rates(results: list[ClientResult], start_time: float, size: int) -> 
 
 
 def measure_saves(store_type: type[Store], size: int, reader_count: int) -> Figures:
-    with run_store(store_type, SERVER_CORES) as (_, client):
+    with run_store(store_type, SERVER_CORES) as (store, client):
         idle = save_sequentially(client, size)
-        with run_clients(WRITER_COUNT, LOAD_CORES, upload_objects, client, SAVES_PER_WRITER, size, 60) as writers:
-            start_time = time.monotonic()
-        upload_rate, writer_cores = compute_rates(writers, start_time, size)
+        writers, single_node_rate = save_concurrently([client], size)
+        node_clients = [store.create_client(index) or client for index in range(PEER_COUNT)]
+        spread_writers, spread_rate = save_concurrently(node_clients, size)
         with run_readers(client, reader_count, idle.object_ids) as readers:
             start_time = time.monotonic()
             time.sleep(RAMP_UP_SECONDS)
             loaded = save_sequentially(client, size)
         download_rate, reader_cores = compute_rates(readers, start_time, size)
-        object_ids = {key: value for result in (idle, *writers, loaded) for key, value in result.object_ids.items()}
+        object_ids = {
+            key: value
+            for result in (idle, *writers, *spread_writers, loaded)
+            for key, value in result.object_ids.items()
+        }
         with run_clients(1, LOAD_CORES, verify_objects, client, object_ids):
             pass
     return {
         "save ms": 1000 * statistics.median(idle.durations),
-        "8 writers MB/s": upload_rate,
-        "writer cores": writer_cores,
+        "8 writers MB/s": spread_rate,
+        "at one node MB/s": single_node_rate,
         "save behind readers ms": 1000 * statistics.median(loaded.durations),
         "readers MB/s": download_rate,
         "reader cores": reader_cores,
