@@ -1,12 +1,14 @@
 """The restart storm on separate machines. Hosts do not communicate: each follows one schedule from `--start-time`."""
 
 import shutil
+import socket
 import time
 import urllib.parse
 from pathlib import Path
 from typing import NamedTuple
 
 import click
+import psutil
 
 from benchmarks.rounds.probe import serve_probes
 from benchmarks.rounds.records import RunClock
@@ -42,9 +44,21 @@ class Schedule(NamedTuple):
     end_time: float
 
 
+def count_sent_bytes(host: str) -> int:
+    """Return the counter of the local network interface that has the address of `host`."""
+    address, counters = socket.gethostbyname(host), psutil.net_io_counters(pernic=True)
+    names = [
+        name for name, entries in psutil.net_if_addrs().items() if any(item.address == address for item in entries)
+    ]
+    require(names, f"a network interface with the address {address} of {host}")
+    return counters[names[0]].bytes_sent
+
+
 class StormHost:
-    def __init__(self, load: storm.Storm, clock: RunClock, upload_seconds: float, pause_seconds: float) -> None:
-        self._load, self._clock, self._pause_seconds = load, clock, pause_seconds
+    def __init__(
+        self, load: storm.Storm, clock: RunClock, upload_seconds: float, pause_seconds: float, is_cold: bool
+    ) -> None:
+        self._load, self._clock, self._pause_seconds, self._is_cold = load, clock, pause_seconds, is_cold
         self._hub = load.network.list_nodes("hub")[0]
         idle_time, period_seconds = pause_seconds + upload_seconds, load.duration_seconds + pause_seconds
         clients_time = idle_time + period_seconds + REFERENCE_PHASE_SECONDS + pause_seconds
@@ -63,10 +77,17 @@ class StormHost:
         with serve_probes(*self._reference_address, EndlessStreamHandler):
             self._clock.sleep_until(self._schedule.reference_time + REFERENCE_PHASE_SECONDS)
         for phase, restart_time in self._restart_times.items():
+            if self._is_cold:
+                self._wait_for_step(restart_time - self._pause_seconds / 2)
+                for path in NodeDirectory(self._hub.directory).data_path.glob("cache/??/*"):
+                    path.unlink(missing_ok=True)
             self._wait_for_step(restart_time)
             self._hub.kill()
             start_nodes([self._hub])
-            time.sleep(self._load.duration_seconds)
+            initial_bytes = count_sent_bytes(self._reference_address[0])
+            time.sleep(seconds := self._load.duration_seconds)
+            sent_bytes = count_sent_bytes(self._reference_address[0]) - initial_bytes
+            report_figure(f"{phase}, sent by the hub's interface", sent_bytes / seconds / 1e6, "MB/s")
             report_figure(f"{phase}, hub's peak resident memory", read_peak_megabytes(self._hub), "MB")
 
     def run_uploads(self) -> None:
@@ -129,6 +150,7 @@ ROLES = {"hubs": StormHost.run_hubs, "uploads": StormHost.run_uploads, "download
 @click.option("--upload", "upload_seconds", default=200.0, help="Seconds allowed for uploading them.")
 @click.option("--duration", "duration_seconds", default=60.0, help="Seconds of each phase.")
 @click.option("--pause", "pause_seconds", default=40.0, help="Seconds between phases.")
+@click.option("--cold", "is_cold", is_flag=True, help="Empty the hub's cache before each restart, so that it relays.")
 def run_host(
     role: str,
     directory: Path,
@@ -136,6 +158,7 @@ def run_host(
     start_time: float,
     upload_seconds: float,
     pause_seconds: float,
+    is_cold: bool,
     **options: float,
 ) -> None:
     """Run one host's ROLE. DIRECTORY is a new network from `replayhub init`, with 171 sites on loopback ports."""
@@ -144,7 +167,7 @@ def run_host(
         for node in network.nodes.values():  # A node would treat a copied data directory as a restored disk.
             initialize_data_directory(NodeDirectory(node.directory).data_path)
         load = storm.Storm(network, pool, **options)
-        ROLES[role](StormHost(load, RunClock(start_time), upload_seconds, pause_seconds))
+        ROLES[role](StormHost(load, RunClock(start_time), upload_seconds, pause_seconds, is_cold))
 
 
 if __name__ == "__main__":
