@@ -2,8 +2,8 @@
 
 from unittest.mock import patch
 
-from replayhub.hub.placement import Placement
 from replayhub.node.links import HubLink
+from replayhub.node.placement import Placement
 from replayhub.site.site import Site
 
 initialize_site = Site.__init__

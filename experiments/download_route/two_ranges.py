@@ -5,7 +5,7 @@ import contextlib
 from unittest.mock import patch
 
 from replayhub.concurrency import cancel_tasks
-from replayhub.hub.placement import Placement
+from replayhub.node.placement import Placement
 from replayhub.site.site import Site
 from replayhub.transport.client import DOWNLOAD_CHUNK_BYTES, INACTIVITY_TIMEOUT_SECONDS
 from replayhub.transport.messages.base import SEGMENTS_PATH

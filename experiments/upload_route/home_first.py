@@ -2,8 +2,8 @@
 
 from unittest.mock import patch
 
-from replayhub.hub.placement import Placement
 from replayhub.node.links import HubLink
+from replayhub.node.placement import Placement
 from replayhub.site.uploader import Uploader
 
 list_nearest_first = Uploader._list_hubs

@@ -10,8 +10,8 @@ import msgspec
 
 from replayhub.concurrency import gather_all
 from replayhub.hub.hub import Hub
-from replayhub.hub.placement import Placement
 from replayhub.hub.upload import UploadReceiver
+from replayhub.node.placement import Placement
 from replayhub.site.uploader import Uploader
 from replayhub.transport.messages.base import UploadResult
 

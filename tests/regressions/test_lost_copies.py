@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from replayhub.errors import SegmentPrunedError
-from replayhub.hub.placement import Placement
+from replayhub.node.placement import Placement
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 # In place of a random generator, this makes a power loss discard every unsynced name and byte.

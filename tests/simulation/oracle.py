@@ -5,7 +5,7 @@ from collections import defaultdict
 from replayhub.catalog.records import Kind, Prune, decode_add, get_kind
 from replayhub.catalog.view import CatalogDamagedError
 from replayhub.hub.capacity import compute_home_limits
-from replayhub.hub.placement import Placement
+from replayhub.node.placement import Placement
 from replayhub.transport.messages.sync import Sync, SyncResponse
 
 EFFECTIVE_PRUNES_SQL = """

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.settings import Setting, Settings
 from replayhub.errors import ConflictError
-from replayhub.hub.placement import COPY_COUNT, Placement, get_cap_bytes
+from replayhub.node.placement import COPY_COUNT, Placement, get_cap_bytes
 from replayhub.units import format_size
 
 TRANSIT_FRACTION = 0.1

@@ -12,7 +12,7 @@ from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.database import Transaction, encode_list
 from replayhub.catalog.records import Add
 from replayhub.catalog.settings import HubMember, StorageCap
-from replayhub.hub.placement import Placement, get_cap_bytes
+from replayhub.node.placement import Placement, get_cap_bytes
 
 CLEAR_BATCH_SIZE = 2048
 

@@ -17,7 +17,6 @@ from replayhub.hub.access import AccessRequests
 from replayhub.hub.authentication import Authenticator
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.catalog_requests import CatalogRequests
-from replayhub.hub.placement import Placement
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import UNCHECKED_PARTNER, ReplicaState
@@ -32,6 +31,7 @@ from replayhub.hub.upload import UploadReceiver
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
+from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
 from replayhub.node.throughput import OutputMeter
 from replayhub.store.volume import Chunk

@@ -7,10 +7,10 @@ from replayhub.catalog.vectors import covers
 from replayhub.errors import ConflictError, NotFoundError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.capacity import check_no_shrink
-from replayhub.hub.placement import COPY_COUNT
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.sync import HubSync
 from replayhub.node.base import Node
+from replayhub.node.placement import COPY_COUNT
 from replayhub.transport.messages.admin import AddHub, ListSettings, RemoveHub
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.service import Principal

@@ -3,7 +3,7 @@
 from collections.abc import Sequence, Set
 from typing import NamedTuple
 
-from replayhub.hub.placement import COPY_COUNT
+from replayhub.node.placement import COPY_COUNT
 
 
 class HubAvailability(NamedTuple):

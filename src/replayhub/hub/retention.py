@@ -9,9 +9,9 @@ from replayhub.catalog.settings import StorageCap
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.capacity import TRANSIT_FRACTION, check_no_shrink, compute_home_limits
 from replayhub.hub.home_index import HomeIndex, Usage
-from replayhub.hub.placement import get_cap_bytes
 from replayhub.hub.site_reports import SiteReports
 from replayhub.node.base import Node
+from replayhub.node.placement import get_cap_bytes
 
 CHECK_INTERVAL_SECONDS = 0.1
 EFFICIENT_PRUNE_SIZE = 256  # A record of this many IDs spans several database pages, so little of them is wasted.

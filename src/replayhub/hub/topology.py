@@ -5,10 +5,10 @@ import asyncio
 import msgspec
 
 from replayhub.concurrency import get_time
-from replayhub.hub.placement import Placement
 from replayhub.hub.replica_index import Replica, ReplicaIndex
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
+from replayhub.node.placement import Placement
 
 SWEEP_PAGE_SIZE = 512
 
