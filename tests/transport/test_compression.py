@@ -78,6 +78,12 @@ def test_unusable_headers_are_refused(headers):
         compression.decode_body(headers.get, iterate_chunks(b""))
 
 
+def test_length_is_known_after_a_proxy_removes_content_length():
+    headers, chunks = asyncio.run(compression.Encoder().encode_body(iterate_chunks(b"abc"), 3, is_link_slow=False))
+    forwarded_headers = {name: value for name, value in headers if name != "content-length"}
+    assert compression.decode_body(forwarded_headers.get, chunks) == (3, chunks)
+
+
 def test_link_is_slow_until_a_fast_or_failed_transfer(monkeypatch):
     meter = compression.LinkMeter()
 

@@ -37,7 +37,7 @@ class Encoder:
         self, chunks: AsyncIterator[Chunk], size: int, is_link_slow: bool
     ) -> tuple[list[tuple[str, str]], AsyncIterator[Chunk]]:
         """Return the headers and the body with which to send the `size` bytes of `chunks`."""
-        identity_headers = [("content-length", str(size))]
+        identity_headers = [("content-length", str(size)), (DECODED_LENGTH_HEADER, str(size))]
         # An overloaded node makes every link seem slow. Without the thread limit, compression would add to its load.
         if not is_link_slow or self._busy_thread_count >= MAX_COMPRESSION_THREAD_COUNT:
             return identity_headers, chunks
@@ -78,7 +78,9 @@ def decode_body(
     if encoding not in {"identity", ZSTD_ENCODING}:
         raise ValueError(f"Content-Encoding must be zstd or identity, not {encoding!r:.50}")
     length_header = DECODED_LENGTH_HEADER if encoding == ZSTD_ENCODING else "content-length"
-    if not re.fullmatch(r"[0-9]{1,20}", length := get_header(length_header) or ""):
+    # A proxy that inspects a body may forward it in chunks, without Content-Length.
+    length = get_header(length_header) or get_header(DECODED_LENGTH_HEADER) or ""
+    if not re.fullmatch(r"[0-9]{1,20}", length):
         raise ValueError(f"it needs a {length_header.title()} header with a number of bytes")
     return int(length), _decompress_chunks(chunks, int(length)) if encoding == ZSTD_ENCODING else chunks
 
