@@ -56,7 +56,7 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
         print_result({"name": name, "code": text, "expiry_time": expiry_time}, text, as_json=as_json)
         click.echo(
             f"This code is secret. It works once, at {code.hub_url}, until {format_timestamp(expiry_time)}.\n"
-            f"At {name}, run: replayhub site join CODE",
+            f"At {name}, save it as code.txt, and run: replayhub site join - --address HOST:PORT < code.txt",
             err=True,
         )
 
