@@ -12,7 +12,7 @@ import uvloop
 
 from replayhub.deployment.certificates import create_authority, issue_server_certificate
 from replayhub.errors import ConfigurationError, SchemaMismatchError
-from replayhub.transport import application, server
+from replayhub.transport import application, exchange, server
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.descriptors import borrow_sockets, list_descriptors
 from replayhub.transport.kit import Kit
@@ -145,7 +145,7 @@ def test_upload_outlives_a_certificate_reload(node, monkeypatch):
 
 @pytest.mark.parametrize(("method", "headers"), [("GET", {}), ("PUT", {"Content-Length": "1000"})])
 def test_stalled_transfer_releases_its_connection(node, monkeypatch, method, headers):
-    monkeypatch.setattr(application, "INACTIVITY_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr(exchange, "INACTIVITY_TIMEOUT_SECONDS", 0.2)
     monkeypatch.setattr(server, "UNREAD_RESPONSE_MILLISECONDS", 1000)
 
     def use_node():
@@ -156,7 +156,7 @@ def test_stalled_transfer_releases_its_connection(node, monkeypatch, method, hea
 
 
 def test_refusal_reaches_a_client_that_is_still_uploading(node, monkeypatch):
-    monkeypatch.setattr(application, "LINGER_SECONDS", 0.0)
+    monkeypatch.setattr(exchange, "LINGER_SECONDS", 0.0)
 
     def generate_chunks():
         yield b"first"

@@ -10,7 +10,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, Pro
 from replayhub.config_files import read_text
 from replayhub.monitoring.status_metrics import DESCRIPTIONS, Sample, generate_samples
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.application import Exchange
+from replayhub.transport.exchange import Exchange
 from replayhub.transport.messages.status import GetStatus
 from replayhub.transport.service import Principal, Service
 from replayhub.transport.tokens import hash_token

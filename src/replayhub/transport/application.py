@@ -3,50 +3,37 @@
 import asyncio
 import contextlib
 import logging
-import math
 import re
-import time
 import urllib.parse
 from collections.abc import AsyncIterator, Iterator
 from typing import Any, Protocol
 
 import msgspec
-from granian.rsgi import RSGIProtocolClosed, Scope
+from granian.rsgi import Scope
 
 from replayhub.concurrency import Signal, cancel_tasks
 from replayhub.errors import (
-    AuthenticationError,
     InvalidRequestError,
     NotFoundError,
     RangeNotSatisfiableError,
     ReplayHubError,
     UnavailableError,
-    UnreachableError,
 )
 from replayhub.names import validate_segment_id
 from replayhub.store.volume import Chunk
-from replayhub.transport.body_reader import BodyReader
 from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, decode_body
 from replayhub.transport.connection_limits import ConnectionLimiter
+from replayhub.transport.exchange import Exchange
 from replayhub.transport.messages.base import (
-    JSON_TYPE,
-    MSGPACK_TYPE,
     REPLICAS_PATH,
     SEGMENTS_PATH,
-    ErrorResponse,
     Upload,
     get_request_path,
 )
-from replayhub.transport.request_limits import MAX_MESSAGE_BYTES, RequestLimiter, check_message_size
+from replayhub.transport.request_limits import RequestLimiter
 from replayhub.transport.service import Service
 
 logger = logging.getLogger(__name__)
-
-METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-INACTIVITY_TIMEOUT_SECONDS = 30.0
-LINGER_SECONDS = 2.0
-
-Headers = list[tuple[str, str]]
 
 
 def parse_range(header: str | None, size: int) -> tuple[int, int] | None:
@@ -60,87 +47,6 @@ def parse_range(header: str | None, size: int) -> tuple[int, int] | None:
     if start >= stop:
         raise RangeNotSatisfiableError(f"The range {header} is outside the segment's {size} bytes.")
     return start, stop
-
-
-class Exchange:
-    """One HTTP request and its response."""
-
-    def __init__(self, scope: Scope, protocol: Any) -> None:
-        self.scope = scope
-        self.route = "other"  # Never the client's own text, because each value is a time series.
-        self.status = 200
-        self.streamed_bytes = 0
-        self.start_time = time.monotonic()
-        self._protocol = protocol
-        self._writer: Any = None
-        self._uses_msgpack = scope.headers.get("accept") == MSGPACK_TYPE
-        length = scope.headers.get("content-length")  # The HTTP parser has validated it.
-        self._body = BodyReader(protocol, math.inf if "transfer-encoding" in scope.headers else int(length or 0))
-
-    def get_token(self) -> str:
-        scheme, _, token = str(self.scope.headers.get("authorization") or "").partition(" ")
-        if scheme.lower() != "bearer":
-            raise AuthenticationError("The request has no token. Send the header 'Authorization: Bearer TOKEN'.")
-        return token.strip()
-
-    async def read_batches(self) -> AsyncIterator[list[bytes]]:
-        while self._body.unread_bytes:
-            chunks = await self._body.read_batch(INACTIVITY_TIMEOUT_SECONDS)
-            self.streamed_bytes += sum(map(len, chunks))
-            yield chunks
-
-    def get_max_message_size(self) -> int:
-        return MAX_MESSAGE_BYTES if math.isinf(self._body.unread_bytes) else int(self._body.unread_bytes)
-
-    async def read_message(self, message_type: type[Any]) -> Any:
-        body = bytearray()
-        async for chunks in self.read_batches():
-            body += b"".join(chunks)
-            check_message_size(len(body))
-        try:
-            if self.scope.headers.get("content-type") == MSGPACK_TYPE:
-                return msgspec.msgpack.decode(body, type=message_type)
-            return msgspec.json.decode(body or b"{}", type=message_type)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise InvalidRequestError(f"Invalid request body: {error}.") from error
-
-    async def discard_body(self) -> None:
-        """Closing a connection with unread bytes resets it, which can destroy the response before it is read."""
-        with contextlib.suppress(TimeoutError, UnreachableError), contextlib.closing(self._body):
-            async with asyncio.timeout(LINGER_SECONDS):
-                async for _ in self.read_batches():
-                    pass
-
-    def send_message(self, message: object, status: int = 200, headers: Headers | None = None) -> None:
-        content_type, codec = (MSGPACK_TYPE, msgspec.msgpack) if self._uses_msgpack else (JSON_TYPE, msgspec.json)
-        self._protocol.write_bytes(status, [("content-type", content_type), *(headers or [])], codec.encode(message))
-
-    def send_metrics(self, body: bytes) -> None:
-        self._protocol.write_bytes(200, [("content-type", METRICS_TYPE)], body)
-
-    def send_error(self, error: ReplayHubError) -> None:
-        self.status = error.http_status
-        if self._writer:
-            self._writer.abort()
-            return
-        headers = []
-        if isinstance(error, UnavailableError):
-            headers.append(("retry-after", str(max(1, math.ceil(error.retry_after_seconds)))))
-        elif isinstance(error, AuthenticationError):
-            headers.append(("www-authenticate", "Bearer"))
-        self.send_message(ErrorResponse.from_exception(error), error.http_status, headers)
-
-    def start_stream(self, status: int, headers: Headers) -> None:
-        self._writer = self._protocol.writer(status, headers)
-
-    async def send_chunk(self, chunk: Chunk) -> None:
-        self.streamed_bytes += len(chunk)
-        try:
-            async with asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS):
-                # Granian converts a memoryview one element at a time.
-                await self._writer.write_bytes(bytes(chunk) if isinstance(chunk, memoryview) else chunk)
-        except (TimeoutError, RSGIProtocolClosed) as error:
-            raise UnreachableError("The client stopped reading the response.") from error
 
 
 class Metrics(Protocol):
