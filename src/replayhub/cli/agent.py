@@ -8,7 +8,7 @@ import msgspec
 from replayhub.cli import options
 from replayhub.cli.output import format_json, format_table, print_result, require_confirmation
 from replayhub.cli.status import AGENT_HEADER, generate_agent_rows
-from replayhub.client.connection import SiteConnection
+from replayhub.client.connection import NodeConnection
 from replayhub.client.health import collect_status
 from replayhub.client.network import NetworkClient
 from replayhub.transport.kit import load_kit
@@ -44,7 +44,7 @@ def list_agents(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
 @options.json_option
 def remove_agent(name: str, kit_path: Path, is_confirmed: bool, timeout_seconds: float, as_json: bool) -> None:
     """Forget the agent's commits and rejections, and fence its process. What it published stays."""
-    connection = SiteConnection.from_kit(kit_path, timeout_seconds)
+    connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
     if not is_confirmed:
         require_confirmation(f"Remove agent {name} and its committed cursor? This cannot be undone.")
     connection.call(RemoveAgent(name))

@@ -8,7 +8,7 @@ import click
 
 from replayhub.cli import options
 from replayhub.cli.output import Progress, format_json, format_table, print_result, require_confirmation
-from replayhub.client.connection import SiteConnection
+from replayhub.client.connection import NodeConnection
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.safety import DiscardOutbox, DiscardResult, ListOutbox, QueuedSegment
 from replayhub.units import format_age, format_count, format_size
@@ -18,7 +18,7 @@ DISCARD_BATCH_SIZE = 64
 _timeout_option = options.create_timeout_option("15s", "the site node")
 
 
-def _iterate_outbox(connection: SiteConnection) -> Iterator[QueuedSegment]:
+def _iterate_outbox(connection: NodeConnection) -> Iterator[QueuedSegment]:
     page = connection.call(ListOutbox())
     yield from page.segments
     while page.next_page_token:
@@ -58,7 +58,7 @@ def command() -> None:
 @options.json_option
 def list_entries(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
     """List the segments that are not saved yet."""
-    entries = _iterate_outbox(SiteConnection.from_kit(kit_path, timeout_seconds))
+    entries = _iterate_outbox(NodeConnection.from_agent_kit(kit_path, timeout_seconds))
     if as_json:
         for entry in entries:
             click.echo(format_json(entry))
@@ -91,7 +91,7 @@ def discard_entries(
     """Delete unsaved segments. Exits with 1 if one may have reached a hub, and so needs a prune."""
     if bool(segment_ids) == bool(tasks or agent_name or only_held or selects_all):
         raise click.UsageError("Give either IDs, or at least one of --task, --agent, --held and --all.")
-    connection = SiteConnection.from_kit(kit_path, timeout_seconds)
+    connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
     selected_ids = sorted(set(segment_ids)) or [
         entry.id
         for entry in _iterate_outbox(connection)

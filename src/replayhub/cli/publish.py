@@ -8,7 +8,7 @@ import click
 
 from replayhub.cli.options import agent_option, create_name_type, create_timeout_option, json_option, kit_option
 from replayhub.cli.output import Progress, escape_text, print_result
-from replayhub.client.connection import SiteConnection
+from replayhub.client.connection import NodeConnection
 from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
 from replayhub.units import format_count
 
@@ -36,7 +36,7 @@ def command(
 
     Exits with 0 only once every segment is saved on two hubs. Publishing a file again changes nothing.
     """
-    connection = SiteConnection.from_kit(kit_path, timeout_seconds)
+    connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
     with Progress() as progress:
         receipts = _queue_files(connection, agent_name, files, task, progress)
         with contextlib.suppress(WaitTimeoutError):
@@ -63,7 +63,7 @@ def command(
 
 
 def _queue_files(
-    connection: SiteConnection, agent_name: str, paths: tuple[Path, ...], task: str, progress: Progress
+    connection: NodeConnection, agent_name: str, paths: tuple[Path, ...], task: str, progress: Progress
 ) -> dict[Path, "Receipt"]:
     """Return the receipts of the valid files. An invalid file is reported, and does not block the others."""
     from replayhub.client.receipts import publish_segment

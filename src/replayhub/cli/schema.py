@@ -9,7 +9,7 @@ import msgspec
 from replayhub.catalog.settings import ColumnSchema
 from replayhub.cli import options
 from replayhub.cli.output import format_table, print_result
-from replayhub.client.connection import SiteConnection
+from replayhub.client.connection import NodeConnection
 from replayhub.client.network import NetworkClient
 from replayhub.config_files import load_toml
 from replayhub.errors import ConfigurationError, NotFoundError
@@ -61,7 +61,7 @@ def _send_change(kit_path: Path, request: SetSchema | SetSchemaPolicy, text: str
 def _fetch_schemas(kit_path: Path) -> SchemaList:
     kit = load_kit(kit_path)
     if kit.role == "agent":
-        return SiteConnection.from_kit(kit_path, TIMEOUT_SECONDS).call(ListSchemas())
+        return NodeConnection.from_agent_kit(kit_path, TIMEOUT_SECONDS).call(ListSchemas())
     return SchemaList.from_settings(NetworkClient(kit, TIMEOUT_SECONDS).settings)
 
 

@@ -9,7 +9,7 @@ from typing import Any, NoReturn, Self, SupportsIndex
 
 import msgspec
 
-from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, SiteConnection, validate_timeout
+from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, validate_timeout
 from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
 from replayhub.client.pull import PullIterator
 from replayhub.client.reader import Reader, normalize_tasks
@@ -60,7 +60,7 @@ class Agent:
         self.name = validate_name(name, "agent")
         if start not in ("all", "now") and not (type(start) is int and 0 <= start <= MAX_START_COUNT):
             raise InvalidRequestError(f'start must be "all", "now" or a count up to {MAX_START_COUNT}, not {start!r}.')
-        self._connection = SiteConnection.from_kit(kit, timeout)
+        self._connection = NodeConnection.from_agent_kit(kit, timeout)
         self.site = next(iter(self._connection.channel.kit.urls))
         self._session = ClientSession(name, start, secrets.token_hex)
         self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)

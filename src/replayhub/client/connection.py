@@ -1,4 +1,4 @@
-"""An agent's connection to its site node, which retries while the node restarts."""
+"""A client's connection to one site or hub, which retries while that node is unavailable."""
 
 import math
 import os
@@ -30,7 +30,7 @@ class Deadline:
 
     @property
     def poll_seconds(self) -> float:
-        """How long the site may hold the next request."""
+        """How long the node may hold the next request."""
         return min(self.remaining_seconds, MAX_POLL_SECONDS)
 
 
@@ -46,12 +46,12 @@ def clamp_socket_timeout(timeout_seconds: float, min_seconds: float = 1.0) -> fl
 
 
 @dataclass(frozen=True)
-class SiteConnection:
+class NodeConnection:
     channel: BlockingChannel
     timeout_seconds: float
 
     @classmethod
-    def from_kit(cls, kit_path: str | os.PathLike[str], timeout_seconds: float) -> "SiteConnection":
+    def from_agent_kit(cls, kit_path: str | os.PathLike[str], timeout_seconds: float) -> "NodeConnection":
         kit = load_kit(kit_path)
         if kit.role != "agent":
             raise ConfigurationError(f"{kit_path} is an operator's kit. Use the agent.toml of a site.")
@@ -66,7 +66,7 @@ class SiteConnection:
         )
 
     def retry(self, attempt: Callable[[], T], deadline: Deadline | None = None) -> T:
-        """Repeat an idempotent `attempt` while the site is unavailable. At the deadline, raise its last error."""
+        """Repeat an idempotent `attempt` while the node is unavailable. At the deadline, raise its last error."""
         deadline = deadline or Deadline(self.timeout_seconds)
         delay_seconds = FIRST_RETRY_SECONDS
         while True:

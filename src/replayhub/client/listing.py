@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from replayhub.client.connection import SiteConnection
+from replayhub.client.connection import NodeConnection
 from replayhub.transport.messages.agent import ListPruned
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentPage
 
@@ -55,7 +55,7 @@ def prefetch_pages(call: Callable[[ListSegments], SegmentPage], request: ListSeg
         yield outcome
 
 
-def list_pruned(connection: SiteConnection, since: str | None) -> PrunedSegments:
+def list_pruned(connection: NodeConnection, since: str | None) -> PrunedSegments:
     reasons: dict[str, str] = {}  # Two hubs can prune one segment concurrently.
     while True:
         page = connection.call(ListPruned(since))

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from replayhub.catalog.settings import Credential, Settings
-from replayhub.client.connection import SiteConnection
+from replayhub.client.connection import NodeConnection
 from replayhub.client.fan_out import Outcomes, run_for_each
 from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError, UnreachableError
 from replayhub.transport.blocking import BlockingChannel
@@ -38,7 +38,7 @@ def describe_state(status: HubStatus | SiteStatus) -> str:
 @dataclass(frozen=True)
 class HubConnection:
     name: str
-    connection: SiteConnection
+    connection: NodeConnection
 
     def call(self, request: Request[R]) -> R:
         """Send a query, and retry it until the timeout while the hub is unavailable."""
@@ -114,7 +114,7 @@ class NetworkClient:
         return run_for_each(self.urls, self.fetch_status, self._probe_timeout_seconds)
 
     def connect_to_hub(self, name: str) -> HubConnection:
-        return HubConnection(name, SiteConnection(BlockingChannel(self.kit, self.urls[name]), self._timeout_seconds))
+        return HubConnection(name, NodeConnection(BlockingChannel(self.kit, self.urls[name]), self._timeout_seconds))
 
     def rank_hubs(self, excluded_name: str | None = None) -> list[HubStatus]:
         """Return at least one of the hubs that answer promptly: ready ones first, then those that reach most peers."""

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import SupportsIndex, cast
 
-from replayhub.client.connection import Deadline, SiteConnection
+from replayhub.client.connection import Deadline, NodeConnection
 from replayhub.client.segments import Segment, read_segment
 from replayhub.errors import InvalidRequestError, NotFoundError, SegmentPrunedError, UnavailableError
 from replayhub.names import validate_name, validate_segment_id
@@ -43,7 +43,7 @@ class Reader:
     A pickled reader contains the token of the agent's kit.
     """
 
-    _connection: SiteConnection
+    _connection: NodeConnection
 
     def get_segment(self, segment_id: str) -> Segment:
         """Return a segment that is listed, or queued at this site. Raise SegmentPrunedError or NotFoundError."""

@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Mapping
 from typing import Any, Literal
 
-from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, SiteConnection
+from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import GetReceipts
@@ -23,7 +23,7 @@ def _create_loss_error(segment_ids: list[str]) -> NotFoundError:
 class UnconfirmedSegments:
     """What a process has published, until it is known to be saved or pruned, or its loss has been reported."""
 
-    def __init__(self, connection: SiteConnection) -> None:
+    def __init__(self, connection: NodeConnection) -> None:
         self._connection = connection
         self._ids: dict[str, None] = {}
         self._compaction_count = MAX_BATCH_ID_COUNT
@@ -63,7 +63,7 @@ class UnconfirmedSegments:
 class Receipt:
     """Proof that a segment is durable in the site's outbox, from which the site uploads it until it is saved."""
 
-    def __init__(self, connection: SiteConnection, segment_id: str) -> None:
+    def __init__(self, connection: NodeConnection, segment_id: str) -> None:
         self.segment_id = segment_id
         self._connection = connection
 
@@ -98,7 +98,7 @@ class Receipt:
                 raise WaitTimeoutError(message)
 
 
-def publish_segment(connection: SiteConnection, agent_name: str, arrays: Mapping[Any, Any], task: str) -> Receipt:
+def publish_segment(connection: NodeConnection, agent_name: str, arrays: Mapping[Any, Any], task: str) -> Receipt:
     """Put a segment in the site's outbox. This needs no session, so it fences no process of `agent_name`."""
     segment = encode_segment(arrays, task)
     upload = Upload(segment.id, segment.size, agent_name)

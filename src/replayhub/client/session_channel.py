@@ -4,7 +4,7 @@ import os
 import threading
 from collections.abc import Callable
 
-from replayhub.client.connection import SiteConnection, clamp_socket_timeout
+from replayhub.client.connection import NodeConnection, clamp_socket_timeout
 from replayhub.client.session import ClientSession
 from replayhub.errors import InvalidRequestError, NotFoundError
 from replayhub.transport.messages.agent import Checkpoint, Commit, GetDiskGeneration, OpenAgent, SessionRequest
@@ -12,7 +12,7 @@ from replayhub.transport.messages.base import R
 
 
 class SessionChannel:
-    def __init__(self, connection: SiteConnection, session: ClientSession, *, auto_commit: bool) -> None:
+    def __init__(self, connection: NodeConnection, session: ClientSession, *, auto_commit: bool) -> None:
         self.connection = connection
         self.session = session
         self.is_closed = False
