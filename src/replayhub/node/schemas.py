@@ -5,13 +5,7 @@ from collections.abc import AsyncGenerator, AsyncIterable, Iterator
 from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, Settings, TaskSchema
 from replayhub.catalog.view import CatalogView
 from replayhub.errors import InvalidSegmentError, SchemaMismatchError
-from replayhub.segment.header import (
-    LENGTH_PREFIX_BYTES,
-    MAX_HEADER_BYTES,
-    SegmentHeader,
-    decode_header,
-    read_header_length,
-)
+from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header, has_complete_header
 from replayhub.store.volume import Chunk
 
 MAX_REPORTED_DIFFERENCE_COUNT = 5
@@ -56,9 +50,9 @@ async def enforce_schema(
             continue
         withheld_bytes = len(prefix)
         prefix += chunk[:MAX_HEADER_BYTES]
-        if len(prefix) >= LENGTH_PREFIX_BYTES and len(prefix) >= (length := read_header_length(prefix)):
+        if has_complete_header(prefix):
             if catalog.get_add(segment_id) is None:
-                check_schema(catalog.settings, decode_header(bytes(prefix[:length])))
+                check_schema(catalog.settings, decode_header(prefix))
             yield bytes(prefix[:withheld_bytes]) + chunk if withheld_bytes else chunk
             prefix = None
     if prefix:

@@ -144,8 +144,13 @@ def read_header_length(prefix: bytes | bytearray | memoryview) -> int:
     return length
 
 
-def decode_header(encoded: bytes) -> SegmentHeader:
-    """Parse a header with its length prefix. It is accepted only if encoding the result gives the same bytes."""
+def has_complete_header(prefix: bytes | bytearray) -> bool:
+    return len(prefix) >= LENGTH_PREFIX_BYTES and len(prefix) >= read_header_length(prefix)
+
+
+def decode_header(prefix: bytes | bytearray) -> SegmentHeader:
+    """Parse the header at the start of `prefix`. It is accepted only if encoding the result gives the same bytes."""
+    encoded = bytes(prefix[: read_header_length(prefix)])
     try:
         entries = msgspec.json.decode(encoded[LENGTH_PREFIX_BYTES:], type=dict[str, _HeaderEntry])
     except (ValueError, RecursionError) as error:

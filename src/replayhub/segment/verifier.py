@@ -3,14 +3,7 @@
 from blake3 import blake3
 
 from replayhub.errors import HashMismatchError, InvalidSegmentError
-from replayhub.segment.header import (
-    LENGTH_PREFIX_BYTES,
-    MAX_HEADER_BYTES,
-    SegmentHeader,
-    decode_header,
-    read_header_length,
-    validate_size,
-)
+from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header, has_complete_header, validate_size
 
 
 class SegmentVerifier:
@@ -50,9 +43,9 @@ class SegmentVerifier:
         return self.header
 
     def _parse_header(self) -> None:
-        if len(self._prefix) < LENGTH_PREFIX_BYTES or len(self._prefix) < (length := read_header_length(self._prefix)):
+        if not has_complete_header(self._prefix):
             return
-        header = decode_header(bytes(self._prefix[:length]))
+        header = decode_header(self._prefix)
         if header.size != self._size:
             raise InvalidSegmentError(f"The segment has {self._size} bytes, but its header describes {header.size}.")
         self.header, self._prefix = header, bytearray()

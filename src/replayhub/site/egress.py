@@ -11,7 +11,7 @@ from replayhub.errors import ConflictError, ReplayHubError, SchemaMismatchError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
 from replayhub.node.schemas import check_schema, enforce_schema
-from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header, read_header_length
+from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header
 from replayhub.site.outbox import Outbox, OutboxEntry
 from replayhub.store.files import ChunkReader
 from replayhub.store.volume import Chunk
@@ -111,7 +111,7 @@ class Egress:
         if file := self._node.durable_files.volume.open_file(segment_id):
             with contextlib.closing(file), contextlib.suppress(ReplayHubError):
                 prefix = bytes(file.read(0, MAX_HEADER_BYTES))
-                return decode_header(prefix[: read_header_length(prefix)])
+                return decode_header(prefix)
         return None
 
     async def handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:

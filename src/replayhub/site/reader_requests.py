@@ -2,7 +2,7 @@
 
 from replayhub.errors import NotFoundError
 from replayhub.node.base import Node
-from replayhub.segment.header import MAX_HEADER_BYTES, decode_header, read_header_length
+from replayhub.segment.header import MAX_HEADER_BYTES, decode_header
 from replayhub.site.delivery import create_delivery
 from replayhub.site.outbox import Outbox
 from replayhub.site.sampling import SegmentSampler
@@ -36,5 +36,5 @@ class ReaderRequests:
             chunks = source.read_chunks(0, min(source.size, 2 * MAX_HEADER_BYTES))
             prefix = b"".join([chunk async for chunk in chunks])
         self._node.catalog.check_not_pruned(segment_id)
-        header = decode_header(prefix[: read_header_length(prefix)])
+        header = decode_header(prefix)
         return SegmentEntry(segment_id, header.task, header.size, header.row_count, self._node.name, *publication)
