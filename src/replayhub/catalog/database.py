@@ -25,6 +25,8 @@ FORMAT_VERSION = 1
 CHECKPOINT_PAGE_COUNT = 1000
 PAGE_CACHE_KIB = 16_384
 
+ID_IN_LIST = "id IN (SELECT unhex(value) FROM json_each(?))"  # Its parameter is `encode_list(segment_ids)`.
+
 _SCHEMA = "CREATE TABLE IF NOT EXISTS node_state (key TEXT PRIMARY KEY, value NOT NULL) WITHOUT ROWID"
 _DAMAGE_ERRORS = (apsw.CorruptError, apsw.NotADBError)
 

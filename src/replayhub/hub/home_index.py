@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.database import Transaction, encode_list
+from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
 from replayhub.catalog.records import Add
 from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.node.placement import Placement, get_cap_bytes
@@ -93,5 +93,4 @@ class HomeIndex:
             )
 
     def _delete_ids(self, transaction: Transaction, segment_ids: list[str]) -> None:
-        sql = "DELETE FROM home_segments WHERE id IN (SELECT unhex(value) FROM json_each(?))"
-        transaction.execute(sql, encode_list(segment_ids))
+        transaction.execute(f"DELETE FROM home_segments WHERE {ID_IN_LIST}", encode_list(segment_ids))

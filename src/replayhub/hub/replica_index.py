@@ -4,7 +4,7 @@ import enum
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from replayhub.catalog.database import Database, Transaction, encode_list
+from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
 from replayhub.concurrency import Signal, get_time
 from replayhub.transport.messages.base import Upload
 
@@ -38,7 +38,6 @@ CREATE TRIGGER IF NOT EXISTS replica_inserted AFTER INSERT ON replicas BEGIN {_A
 CREATE TRIGGER IF NOT EXISTS replica_updated AFTER UPDATE ON replicas BEGIN {_SUBTRACT} {_ADD} END;
 CREATE TRIGGER IF NOT EXISTS replica_deleted AFTER DELETE ON replicas BEGIN {_SUBTRACT} END;
 """
-_HAS_LISTED_ID = "id IN (SELECT unhex(value) FROM json_each(?))"
 
 
 class ReplicaState(enum.IntEnum):
@@ -106,7 +105,7 @@ class ReplicaIndex:
         return [Replica(digest.hex(), *columns) for digest, *columns in rows]
 
     def get_replicas(self, segment_ids: Iterable[str]) -> list[Replica]:
-        return self._select(_HAS_LISTED_ID, encode_list(segment_ids))
+        return self._select(ID_IN_LIST, encode_list(segment_ids))
 
     def get_state(self, segment_id: str) -> ReplicaState | None:
         return next((replica.state for replica in self.get_replicas([segment_id])), None)
@@ -174,7 +173,7 @@ class ReplicaIndex:
         )
 
     def mark_pruned(self, transaction: Transaction, segment_ids: list[str]) -> None:
-        sql = f"UPDATE replicas SET state = ?, due = 0 WHERE {_HAS_LISTED_ID}"
+        sql = f"UPDATE replicas SET state = ?, due = 0 WHERE {ID_IN_LIST}"
         transaction.execute(sql, ReplicaState.PRUNED, encode_list(segment_ids))
         transaction.on_commit(self._scheduled[ReplicaState.PRUNED].notify)
 

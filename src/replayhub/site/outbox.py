@@ -5,7 +5,7 @@ import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from dataclasses import dataclass, field
 
-from replayhub.catalog.database import Transaction, encode_list
+from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal
 from replayhub.errors import LimitExceededError, OutboxFullError, StorageFullError
 from replayhub.node.base import Node
@@ -25,7 +25,6 @@ _SCHEMA = """
 CREATE TABLE IF NOT EXISTS publications (
     id BLOB, agent TEXT, status TEXT NOT NULL, time REAL NOT NULL, PRIMARY KEY (id, agent)) WITHOUT ROWID;
 """
-_HAS_LISTED_ID = "id IN (SELECT unhex(value) FROM json_each(?))"
 
 
 @dataclass
@@ -162,7 +161,7 @@ class Outbox:
             self._pruned_ids += filter(self.entries.__contains__, segment_ids)
             self.changed.notify()
 
-        transaction.execute(f"DELETE FROM publications WHERE {_HAS_LISTED_ID}", encode_list(segment_ids))
+        transaction.execute(f"DELETE FROM publications WHERE {ID_IN_LIST}", encode_list(segment_ids))
         transaction.on_commit(queue_deletions)
 
     async def delete_pruned(self) -> None:
@@ -171,7 +170,7 @@ class Outbox:
         await self.complete_entry(self._pruned_ids.pop(), "pruned")
 
     def find_published(self, agent_name: str, segment_ids: Iterable[str]) -> set[str]:
-        sql = f"SELECT id FROM publications WHERE {_HAS_LISTED_ID} AND agent = ?"
+        sql = f"SELECT id FROM publications WHERE {ID_IN_LIST} AND agent = ?"
         return {digest.hex() for (digest,) in self._database.query(sql, encode_list(segment_ids), agent_name)}
 
     def find_first_publication(self, segment_id: str) -> tuple[str, float] | None:
@@ -185,7 +184,7 @@ class Outbox:
 
         await self.changed.wait_until(lambda: "queued" not in get_entry_statuses().values(), request.wait_seconds)
         lookup = self._node.catalog.look_up(request.ids)
-        sql = f"SELECT lower(hex(id)), status FROM publications WHERE {_HAS_LISTED_ID} AND status != 'queued'"
+        sql = f"SELECT lower(hex(id)), status FROM publications WHERE {ID_IN_LIST} AND status != 'queued'"
         statuses: dict[str, PublicationStatus] = dict.fromkeys(lookup.adds, "saved")
         statuses.update(self._database.query(sql, encode_list(request.ids)))
         statuses.update(get_entry_statuses())
