@@ -3,7 +3,7 @@ import json
 import pytest
 
 from replayhub import NotFoundError
-from replayhub.site.egress import PAGE_ENTRY_COUNT
+from replayhub.site.outbox_listing import PAGE_ENTRY_COUNT
 from replayhub.transport.messages.safety import ListOutbox, SetSchema
 from tests.harness import create_arrays, publish_saved, run_cli, wait_until
 from tests.safety.test_schemas import COLUMNS, count_uploads, create_forbidden_arrays

@@ -1,27 +1,22 @@
 """Decides what may leave the site, remembers what may have left, and recalls what has not."""
 
 import contextlib
-import heapq
 import logging
-from collections.abc import AsyncIterable, Callable
 
 from replayhub.catalog.database import Transaction
 from replayhub.catalog.records import Add
-from replayhub.errors import ConflictError, ReplayHubError, SchemaMismatchError
+from replayhub.errors import ConflictError, SchemaMismatchError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
-from replayhub.node.schemas import check_schema, enforce_schema
-from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header
-from replayhub.site.outbox import Outbox, OutboxEntry
+from replayhub.node.schemas import enforce_schema
+from replayhub.segment.header import MAX_HEADER_BYTES
+from replayhub.site.outbox import Outbox
 from replayhub.store.files import ChunkReader
-from replayhub.store.volume import Chunk
 from replayhub.transport.messages import safety
-from replayhub.transport.messages.base import Upload, UploadResult
+from replayhub.transport.messages.base import Upload
 from replayhub.transport.service import Principal
 
 logger = logging.getLogger(__name__)
-
-PAGE_ENTRY_COUNT = 256
 
 
 class Egress:
@@ -37,10 +32,6 @@ class Egress:
     def _forget_listed(self, transaction: Transaction, adds: list[Add]) -> None:
         if self._sent_ids:
             transaction.on_commit(lambda: self._sent_ids.difference_update(add.id for add in adds))
-
-    async def enqueue(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
-        async with contextlib.aclosing(enforce_schema(self._node.catalog, upload.id, chunks)) as checked_chunks:
-            return await self._outbox.enqueue(upload, checked_chunks)
 
     def may_upload_to(self, link: HubLink) -> bool:
         """Return whether this site knows the hub's schemas and, after a rebuild, all that it knew before (R16)."""
@@ -76,44 +67,6 @@ class Egress:
                 self.held_ids.clear()
                 self._outbox.changed.notify()
 
-    async def handle_list_schemas(self, _principal: Principal, _request: safety.ListSchemas) -> safety.SchemaList:
-        return safety.SchemaList.from_settings(self._node.catalog.settings)
-
-    async def handle_list_outbox(
-        self, describe_delay: Callable[[OutboxEntry], str], _principal: Principal, request: safety.ListOutbox
-    ) -> safety.OutboxPage:
-        entries = self._outbox.entries
-        segment_ids = heapq.nsmallest(PAGE_ENTRY_COUNT, (key for key in entries if key > (request.page_token or "")))
-        exposed_ids = self._find_exposed(segment_ids)
-        page = [entries[segment_id] for segment_id in segment_ids]
-        segments = [
-            await self._describe_entry(entry, describe_delay(entry), needs_prune=entry.upload.id in exposed_ids)
-            for entry in page
-        ]
-        return safety.OutboxPage(segments, segment_ids[-1] if len(page) == PAGE_ENTRY_COUNT else None)
-
-    async def _describe_entry(
-        self, entry: OutboxEntry, delay_reason: str, *, needs_prune: bool
-    ) -> safety.QueuedSegment:
-        upload, task, hold_reason = entry.upload, None, None
-        if header := await self._node.environment.run_blocking(lambda: self._read_header(upload.id)):
-            task = header.task
-            try:
-                check_schema(self._node.catalog.settings, header)
-            except SchemaMismatchError as error:
-                hold_reason = str(error)
-        agent_names = sorted(entry.agent_names)
-        return safety.QueuedSegment(
-            upload.id, task, upload.size, agent_names, entry.time, needs_prune, hold_reason, hold_reason or delay_reason
-        )
-
-    def _read_header(self, segment_id: str) -> SegmentHeader | None:
-        if file := self._node.durable_files.volume.open_file(segment_id):
-            with contextlib.closing(file), contextlib.suppress(ReplayHubError):
-                prefix = bytes(file.read(0, MAX_HEADER_BYTES))
-                return decode_header(prefix)
-        return None
-
     async def handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
         discarded_ids = []
         for segment_id in filter(self._outbox.entries.__contains__, request.ids):
@@ -123,11 +76,11 @@ class Egress:
                 self.held_ids.discard(segment_id)
                 discarded_ids.append(segment_id)
                 logger.warning("Segment %s was discarded from the outbox on request.", segment_id)
-        recalled_ids = set(discarded_ids) - self._find_exposed(discarded_ids)
+        recalled_ids = set(discarded_ids) - self.find_exposed(discarded_ids)
         pruned_ids = self._node.catalog.look_up(request.ids).prunes.keys()
         return safety.DiscardResult(discarded_ids, sorted(set(request.ids) - recalled_ids - pruned_ids))
 
-    def _find_exposed(self, segment_ids: list[str]) -> set[str]:
+    def find_exposed(self, segment_ids: list[str]) -> set[str]:
         """Return those of `segment_ids` that may have reached a hub."""
         if not any(map(self.may_upload_to, self._node.links)):
             return set(segment_ids)  # An earlier process may have saved the same content without listing it here.

@@ -1,7 +1,6 @@
 """Assembles a site node from its parts, and states what agents may call."""
 
 import contextlib
-import functools
 import hmac
 from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
 from dataclasses import dataclass
@@ -14,6 +13,7 @@ from replayhub.errors import AuthenticationError
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
+from replayhub.node.schemas import enforce_schema
 from replayhub.node.throughput import OutputMeter
 from replayhub.site import prefetch, reporter
 from replayhub.site.cursors import Cursor, CursorStore
@@ -21,6 +21,7 @@ from replayhub.site.delivery import Deliverer
 from replayhub.site.egress import Egress
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.outbox import Outbox
+from replayhub.site.outbox_listing import OutboxListing
 from replayhub.site.prune_feed import list_prunes
 from replayhub.site.reader_requests import ReaderRequests
 from replayhub.site.recovery import SiteRecovery, is_registered
@@ -29,7 +30,7 @@ from replayhub.site.uploader import ARRIVAL_CONCURRENCY, UPLOAD_CONCURRENCY, Upl
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, reader, safety, status
-from replayhub.transport.messages.base import Empty, Upload, UploadResult
+from replayhub.transport.messages.base import Empty, Request, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
@@ -63,7 +64,6 @@ class Site(Node):
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
         self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, self.outbox)
-        self.reader_requests = ReaderRequests(self, self.outbox)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.recovery = SiteRecovery(self, self.cursors, self.mirror)
         self.reporter = reporter.Reporter(self, self.cursors, self.get_status)
@@ -73,7 +73,12 @@ class Site(Node):
         )
         if options.download_bytes_per_second:
             self.fetcher.rate_limiter = RateLimiter(options.download_bytes_per_second)
-        self.routes = {
+        self.routes = self._create_routes()
+
+    def _create_routes(self) -> dict[type[Request[Any]], Route]:
+        outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
+        reader_requests = ReaderRequests(self, self.outbox)
+        return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self._handle_corruption_report),
             agent.GetDiskGeneration: Route(AGENTS, self.sessions.handle_get_generation),
@@ -86,16 +91,12 @@ class Site(Node):
             agent.GetReceipts: Route(AGENTS, self.outbox.handle_get_receipts),
             agent.Flush: Route(AGENTS, self.outbox.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
-            safety.ListSchemas: Route(AGENTS, self.egress.handle_list_schemas),
-            safety.ListOutbox: Route(
-                AGENTS,
-                functools.partial(self.egress.handle_list_outbox, self.uploader.describe_delay),
-                needs_readiness=False,
-            ),
+            safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
+            safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self.egress.handle_discard, needs_readiness=False),
             safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
-            reader.LocateSegment: Route(AGENTS, self.reader_requests.handle_locate),
-            reader.SampleSegments: Route(AGENTS, self.reader_requests.handle_sample),
+            reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
+            reader.SampleSegments: Route(AGENTS, reader_requests.handle_sample),
             status.ListSegments: Route(AGENTS, self._handle_list_segments),
             status.GetStatus: Route(AGENTS, self._handle_get_status, needs_readiness=False),
         }
@@ -140,8 +141,11 @@ class Site(Node):
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
-        async with self.publish_pool.admit(upload.agent):
-            return await self.egress.enqueue(upload, chunks)
+        async with (
+            self.publish_pool.admit(upload.agent),
+            contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
+        ):
+            return await self.outbox.enqueue(upload, chunks)
 
     @contextlib.asynccontextmanager
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
@@ -153,6 +157,9 @@ class Site(Node):
         await self.outbox.quarantine_if_damaged(request.id)
         await self.cache.verify_entry(request.id)
         return Empty()
+
+    async def _handle_list_schemas(self, _principal: Principal, _request: safety.ListSchemas) -> safety.SchemaList:
+        return safety.SchemaList.from_settings(self.catalog.settings)
 
     async def _handle_list_pruned(self, _principal: Principal, request: agent.ListPruned) -> agent.PrunePage:
         return list_prunes(self.catalog, request.since)

@@ -1,0 +1,53 @@
+"""Lists the outbox, with the reason why each entry is not saved yet."""
+
+import contextlib
+import heapq
+
+from replayhub.errors import ReplayHubError, SchemaMismatchError
+from replayhub.node.base import Node
+from replayhub.node.schemas import check_schema
+from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header
+from replayhub.site.egress import Egress
+from replayhub.site.outbox import Outbox, OutboxEntry
+from replayhub.site.uploader import Uploader
+from replayhub.transport.messages import safety
+from replayhub.transport.service import Principal
+
+PAGE_ENTRY_COUNT = 256
+
+
+class OutboxListing:
+    def __init__(self, node: Node, outbox: Outbox, egress: Egress, uploader: Uploader) -> None:
+        self._node = node
+        self._outbox = outbox
+        self._egress = egress
+        self._uploader = uploader
+
+    async def handle_list(self, _principal: Principal, request: safety.ListOutbox) -> safety.OutboxPage:
+        entries = self._outbox.entries
+        segment_ids = heapq.nsmallest(PAGE_ENTRY_COUNT, (key for key in entries if key > (request.page_token or "")))
+        exposed_ids = self._egress.find_exposed(segment_ids)
+        page = [entries[segment_id] for segment_id in segment_ids]
+        segments = [await self._describe_entry(entry, needs_prune=entry.upload.id in exposed_ids) for entry in page]
+        return safety.OutboxPage(segments, segment_ids[-1] if len(page) == PAGE_ENTRY_COUNT else None)
+
+    async def _describe_entry(self, entry: OutboxEntry, *, needs_prune: bool) -> safety.QueuedSegment:
+        upload, task, hold_reason = entry.upload, None, None
+        delay_reason = self._uploader.describe_delay(entry)
+        if header := await self._node.environment.run_blocking(lambda: self._read_header(upload.id)):
+            task = header.task
+            try:
+                check_schema(self._node.catalog.settings, header)
+            except SchemaMismatchError as error:
+                hold_reason = str(error)
+        agent_names = sorted(entry.agent_names)
+        return safety.QueuedSegment(
+            upload.id, task, upload.size, agent_names, entry.time, needs_prune, hold_reason, hold_reason or delay_reason
+        )
+
+    def _read_header(self, segment_id: str) -> SegmentHeader | None:
+        if file := self._node.durable_files.volume.open_file(segment_id):
+            with contextlib.closing(file), contextlib.suppress(ReplayHubError):
+                prefix = bytes(file.read(0, MAX_HEADER_BYTES))
+                return decode_header(prefix)
+        return None
