@@ -14,6 +14,7 @@ from replayhub.deployment.certificates import create_authority, issue_server_cer
 from replayhub.errors import ConfigurationError, SchemaMismatchError
 from replayhub.transport import application, exchange, server
 from replayhub.transport.blocking import BlockingChannel
+from replayhub.transport.body_reader import BodyReader
 from replayhub.transport.descriptors import borrow_sockets, list_descriptors
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.base import SEGMENTS_PATH, Upload, UploadResult
@@ -168,3 +169,21 @@ def test_refusal_reaches_a_client_that_is_still_uploading(node, monkeypatch):
             node.channel.put_segment(Upload(SEGMENT_ID, 5 + CHUNK_COUNT * len(CHUNK), "refused"), generate_chunks())
 
     node.run_client(use_node)
+
+
+def test_read_that_starts_while_the_body_is_closed_is_aborted():
+    aborted_reads = []
+
+    async def read_body():
+        def start_read(_receive_chunk, _report_error):
+            body.close()  # The event loop can run here when Granian's thread starts the read.
+            return lambda: aborted_reads.append(True)
+
+        reader = SimpleNamespace(_inner=SimpleNamespace(read=start_read))
+        body = BodyReader(SimpleNamespace(reader=lambda: reader), 1000)
+        task = asyncio.create_task(body.read_batch(60))
+        await asyncio.sleep(0)
+        task.cancel()
+
+    asyncio.run(read_body())
+    assert aborted_reads

@@ -56,6 +56,8 @@ class BodyReader:
                 self._extend_batch(chunks, missing_bytes - len(chunk), end_time)
 
         self._abort_handles.append(self._reader.read(receive_chunk, lambda: self._deliver_batch([])))
+        if not self.unread_bytes:  # The event loop closed the reader before this thread had stored the handle.
+            self.close()
 
     def _deliver_batch(self, chunks: list[bytes]) -> None:
         self._loop.call_soon_threadsafe(self._batches.put_nowait, chunks)
