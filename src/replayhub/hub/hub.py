@@ -108,7 +108,7 @@ class Hub(Node):
             replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
             replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
-            replication.ReportCorruption: Route(HUBS + SITES, self.surveyor.handle_corruption_report),
+            replication.ReportCorruption: Route(HUBS + SITES, self.handle_corruption_report),
             replication.RegisterSite: Route(SITES, self.reports.handle_register),
             replication.StoreSiteReport: Route(SITES, self.reports.handle_store),
             replication.GetSiteReport: Route(SITES, self.reports.handle_get),
@@ -204,8 +204,11 @@ class Hub(Node):
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
         opening = self.open_segment_file(segment_id, may_fetch=not is_peer, may_relay=principal.role == "site")
-        async with pool.admit(principal.name), opening as source:
+        async with pool.admit(principal.name), self.verify_on_disk_error(segment_id), opening as source:
             yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
+
+    async def verify_durable_file(self, segment_id: str) -> None:
+        await self.replicas.verify_replica(segment_id)
 
     async def _handle_get_status(self, principal: Principal, _request: status.GetStatus) -> status.HubStatus:
         groups = self.replicas.index.list_groups()

@@ -13,7 +13,7 @@ from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
 from replayhub.segment.header import SegmentHeader, validate_size
 from replayhub.store.files import IncomingSegment
-from replayhub.store.volume import Chunk
+from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.messages.base import Upload
 
 logger = logging.getLogger(__name__)
@@ -130,13 +130,14 @@ class ReplicaStore:
         return await self._files.run_blocking(lambda: small_segments.read_intact(self._volume, segment_ids))
 
     async def acquire(self, replica: Replica) -> None:
-        """Turn a missing replica into a held one, from this hub's cache or from a peer.
+        """Turn a missing replica into a held one, from its file if that is readable again, the cache or a peer.
 
         A cached file is copied, not renamed: if its writeback has ever failed, a later fsync would still succeed.
         """
         self._check_space(replica.size)
+        skip_durable = not await self._files.is_usable(replica.id)
         try:
-            async with self._node.open_segment_file(replica.id, may_fetch=True) as source:
+            async with self._node.open_segment_file(replica.id, may_fetch=True, skip_durable=skip_durable) as source:
                 upload = replica._replace(size=source.size).get_upload()
                 async with self.create_incoming(upload) as incoming:
                     await self.store(incoming, upload, source.read_chunks(0, source.size))
@@ -185,17 +186,22 @@ class ReplicaStore:
         return self.list_held(verified_ids)
 
     async def verify_replica(self, segment_id: str, *, from_disk: bool = False) -> SegmentHeader | None:
-        """Hash a replica, and return its header if it is good. Otherwise quarantine it and schedule its repair."""
+        """Hash a replica, and return its header if it is good. Otherwise schedule its repair."""
         async with self._locks.hold(segment_id):
             if self.index.get_state(segment_id) != ReplicaState.HELD and not self._volume.get_status(segment_id):
                 return None
-            header = await self._files.verify_file(segment_id, from_disk=from_disk)
-            if header is None:
+            try:
+                if header := await self._files.verify_file(segment_id, from_disk=from_disk):
+                    return header
                 # A crash during an upload or an eviction also leaves a row without a file. Neither counted as a copy.
                 logger.warning("The replica of %s is missing or damaged, and will be fetched again.", segment_id)
                 await self._files.run_blocking(lambda: self._volume.quarantine_file(segment_id))
+            except DiskError as error:
+                # R5: this may be the last good copy. It stops counting, but stays until a verified file replaces it.
+                logger.warning("The replica of %s is unreadable, and will be fetched again. %s", segment_id, error)
+            if self.index.get_state(segment_id) != ReplicaState.MISSING:  # Otherwise it keeps its back-off.
                 await self.index.set_state([segment_id], ReplicaState.MISSING)
-            return header
+            return None
 
     @contextlib.contextmanager
     def mark_for_eviction(self, segment_ids: list[str]) -> Iterator[int]:
@@ -227,12 +233,17 @@ class ReplicaStore:
 
     async def delete_pruned(self) -> None:
         """Wait for pruned replicas, and delete one batch of them."""
-        due_ids = [replica.id for replica in await self.index.wait_for_due(ReplicaState.PRUNED, DELETION_BATCH_SIZE)]
+        due = await self.index.wait_for_due(ReplicaState.PRUNED, DELETION_BATCH_SIZE)
+        due_ids = [replica.id for replica in due]
         async with self._locks.hold(*due_ids):
             # R5: the row only queues the work. A checksummed prune record in effect is what allows the deletion, and
             # a prune is never undone.
             pruned_ids = list(self._node.catalog.look_up(due_ids).prunes)
-            await self._files.run_blocking(lambda: self._volume.delete_files(pruned_ids))
-            await self._files.run_blocking(lambda: self._volume.sync_names(pruned_ids))
-            await self.index.delete_rows(pruned_ids)
+            errors = await self._files.delete_each(pruned_ids)
+            deleted_ids = [segment_id for segment_id in pruned_ids if segment_id not in errors]
+            await self._files.run_blocking(lambda: self._volume.sync_names(deleted_ids))
+            await self.index.delete_rows(deleted_ids)
+            if errors:
+                logger.warning("Cannot delete the pruned replica of %s. %s", *next(iter(errors.items())))
+                await self.index.record_attempts(settled=[], unsettled=[item for item in due if item.id in errors])
             await self.index.set_state(sorted(set(due_ids).difference(pruned_ids)), ReplicaState.HELD)

@@ -86,7 +86,7 @@ class Scrubber:
                 await rate_limiter.consume(replica.size + SEEK_COST_BYTES)
             if replica.state != ReplicaState.HELD or replica.id in intact_ids:
                 continue
-            is_good = await self._replicas.verify_replica(replica.id)
+            is_good = await self._replicas.verify_replica(replica.id, from_disk=True)
             if not is_good and index.get_state(replica.id) == ReplicaState.MISSING:
                 faulty_ids.append(replica.id)
         last_id = page[-1].id if page else None

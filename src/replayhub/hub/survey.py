@@ -13,7 +13,6 @@ from replayhub.transport.messages.replication import (
     AcquireReplicas,
     Holdings,
     ReadSmallReplicas,
-    ReportCorruption,
     ReportSettled,
     SurveyReplicas,
     VouchForReplicas,
@@ -87,11 +86,6 @@ class Surveyor:
         await self._index.schedule_checks(
             replica.id for replica in self._index.get_replicas(request.ids) if replica.due
         )
-        return Empty()
-
-    async def handle_corruption_report(self, _principal: Principal, request: ReportCorruption) -> Empty:
-        await self._replicas.verify_replica(request.id)
-        await self._node.cache.verify_entry(request.id)
         return Empty()
 
     async def handle_count_copies(self, _principal: Principal, request: CountCopies) -> CheckPage:

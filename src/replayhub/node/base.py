@@ -26,8 +26,9 @@ from replayhub.node.links import HubLink, HubLinks
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
-from replayhub.store.volume import QUARANTINE
+from replayhub.store.volume import QUARANTINE, DiskError
 from replayhub.transport.messages.base import Empty, R, Request
+from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentPage
 from replayhub.transport.messages.sync import HubState, Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
@@ -84,6 +85,10 @@ class Node(abc.ABC):
         """Return the hubs from which to download a segment, best first."""
 
     @abc.abstractmethod
+    async def verify_durable_file(self, segment_id: str) -> None:
+        """Hash the replica or outbox file of a segment, if there is one, and handle any damage."""
+
+    @abc.abstractmethod
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]: ...
 
     @contextlib.asynccontextmanager
@@ -128,6 +133,23 @@ class Node(abc.ABC):
     async def handle_ping(self, _principal: Principal, _request: Ping) -> Empty:
         return Empty()
 
+    async def handle_corruption_report(self, _principal: Principal, request: ReportCorruption) -> Empty:
+        await self._verify_files(request.id)
+        return Empty()
+
+    @contextlib.asynccontextmanager
+    async def verify_on_disk_error(self, segment_id: str) -> AsyncIterator[None]:
+        """A client takes a failed read for an interrupted transfer, so it sends no report."""
+        try:
+            yield
+        except DiskError:
+            await self._verify_files(segment_id)
+            raise
+
+    async def _verify_files(self, segment_id: str) -> None:
+        await self.verify_durable_file(segment_id)
+        await self.cache.verify_entry(segment_id)
+
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
         route = self.routes[type(request)]
         principal.require_role(*route.roles)
@@ -137,14 +159,14 @@ class Node(abc.ABC):
 
     @contextlib.asynccontextmanager
     async def open_segment_file(
-        self, segment_id: str, *, may_fetch: bool, may_relay: bool = False
+        self, segment_id: str, *, may_fetch: bool, may_relay: bool = False, skip_durable: bool = False
     ) -> AsyncIterator[SegmentSource]:
         """Open the durable or the cached file of a segment. With `may_fetch`, download it first if there is none.
 
         With `may_relay` too, read it during that download. R7: the reader must verify the hash itself.
         """
         self.catalog.check_not_pruned(segment_id)
-        file = self.durable_files.volume.open_file(segment_id)
+        file = None if skip_durable else self.durable_files.volume.open_file(segment_id)
         if file is None:
             with self.cache.pin(segment_id):
                 if may_relay and (incoming := await self.fetcher.join_download(segment_id)):

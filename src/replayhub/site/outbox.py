@@ -10,7 +10,7 @@ from replayhub.concurrency import KeyedLock, Signal
 from replayhub.errors import LimitExceededError, OutboxFullError, StorageFullError
 from replayhub.node.base import Node
 from replayhub.store.files import IncomingSegment
-from replayhub.store.volume import SHARDS, Chunk
+from replayhub.store.volume import SHARDS, Chunk, DiskError
 from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
 from replayhub.transport.messages.base import Upload, UploadResult
 from replayhub.transport.service import Principal
@@ -132,10 +132,11 @@ class Outbox:
 
     async def quarantine_if_damaged(self, segment_id: str) -> None:
         async with self._locks.hold(segment_id):
-            if segment_id in self.entries and not await self._files.verify_file(segment_id):
-                logger.error("The outbox file of %s is damaged. Its agent must publish it again.", segment_id)
-                await self._files.run_blocking(lambda: self._files.volume.quarantine_file(segment_id))
-                self._remove_entry(segment_id)
+            with contextlib.suppress(DiskError):  # P1: this is the only copy, so an unreadable file stays queued.
+                if segment_id in self.entries and not await self._files.verify_file(segment_id):
+                    logger.error("The outbox file of %s is damaged. Its agent must publish it again.", segment_id)
+                    await self._files.run_blocking(lambda: self._files.volume.quarantine_file(segment_id))
+                    self._remove_entry(segment_id)
 
     async def discard_entry(self, segment_id: str) -> bool:
         """Delete an entry, and return whether it existed."""

@@ -46,8 +46,9 @@ class OutboxListing:
         )
 
     def _read_header(self, segment_id: str) -> SegmentHeader | None:
-        if file := self._node.durable_files.volume.open_file(segment_id):
-            with contextlib.closing(file), contextlib.suppress(ReplayHubError):
-                prefix = bytes(file.read(0, MAX_HEADER_BYTES))
+        with contextlib.suppress(ReplayHubError):
+            if file := self._node.durable_files.volume.open_file(segment_id):
+                with contextlib.closing(file):
+                    prefix = bytes(file.read(0, MAX_HEADER_BYTES))
                 return decode_header(prefix)
         return None

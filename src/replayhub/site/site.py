@@ -30,7 +30,7 @@ from replayhub.site.uploader import ARRIVAL_CONCURRENCY, UPLOAD_CONCURRENCY, Upl
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, reader, safety, status
-from replayhub.transport.messages.base import Empty, Request, Upload, UploadResult
+from replayhub.transport.messages.base import Request, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
@@ -80,7 +80,7 @@ class Site(Node):
         reader_requests = ReaderRequests(self, self.outbox)
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
-            ReportCorruption: Route(AGENTS, self._handle_corruption_report),
+            ReportCorruption: Route(AGENTS, self.handle_corruption_report),
             agent.GetDiskGeneration: Route(AGENTS, self.sessions.handle_get_generation),
             agent.OpenAgent: Route(AGENTS, self.sessions.handle_open),
             agent.Pull: Route(AGENTS, self.deliverer.handle_pull),
@@ -150,13 +150,12 @@ class Site(Node):
     @contextlib.asynccontextmanager
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
         self.check_ready()
-        async with self.read_pool.admit(principal.name), self.open_segment_file(segment_id, may_fetch=True) as source:
+        opening = self.open_segment_file(segment_id, may_fetch=True)
+        async with self.read_pool.admit(principal.name), self.verify_on_disk_error(segment_id), opening as source:
             yield source
 
-    async def _handle_corruption_report(self, _principal: Principal, request: ReportCorruption) -> Empty:
-        await self.outbox.quarantine_if_damaged(request.id)
-        await self.cache.verify_entry(request.id)
-        return Empty()
+    async def verify_durable_file(self, segment_id: str) -> None:
+        await self.outbox.quarantine_if_damaged(segment_id)
 
     async def _handle_list_schemas(self, _principal: Principal, _request: safety.ListSchemas) -> safety.SchemaList:
         return safety.SchemaList.from_settings(self.catalog.settings)

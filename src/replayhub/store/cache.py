@@ -6,7 +6,6 @@ while this process has verified it recently and its size and change time are unc
 
 import asyncio
 import contextlib
-import functools
 import itertools
 import logging
 from collections import Counter, OrderedDict
@@ -16,7 +15,7 @@ from dataclasses import dataclass
 from replayhub.concurrency import KeyedLock, Signal, get_time
 from replayhub.errors import ReplayHubError
 from replayhub.store.files import CATALOG_RESERVE_BYTES, IncomingSegment, SegmentFiles
-from replayhub.store.volume import SHARDS, FileStatus, Volume
+from replayhub.store.volume import SHARDS, DiskError, FileStatus, Volume
 
 logger = logging.getLogger(__name__)
 
@@ -82,11 +81,11 @@ class SegmentCache:
         return entry if entry and entry.trusted_until > get_time() else None
 
     async def verify_entry(self, segment_id: str) -> bool:
-        """Hash a cached file, and discard it if it is damaged. Return whether it is now ready."""
+        """Hash a cached file, and discard it if it is damaged or unreadable. Return whether it is now ready."""
         async with self._locks.hold(segment_id):
             if segment_id not in self._entries:
                 return False
-            if await self.files.verify_file(segment_id) and segment_id in self._entries:
+            if await self.files.is_usable(segment_id) and segment_id in self._entries:
                 self._insert_entry(segment_id, is_verified=True)
                 return True
             self.discard([segment_id])
@@ -101,7 +100,7 @@ class SegmentCache:
             return
         del self._read_back_times[segment_id]
         entry = self._entries[segment_id]
-        if await self.files.verify_file(segment_id, from_disk=True):
+        if await self.files.is_usable(segment_id, from_disk=True):
             entry.is_read_back = True
         elif self._entries.get(segment_id) is entry:
             logger.warning(
@@ -162,16 +161,19 @@ class SegmentCache:
     async def delete_discarded(self) -> None:
         """Wait for discarded files, and delete one batch of them."""
         await self._has_discarded.wait_until(lambda: self._discarded)
-        await self._delete_batch()
+        if errors := await self._delete_batch():
+            raise DiskError(f"Cannot delete the cached segment {min(errors)}. {errors[min(errors)]}")
 
-    async def _delete_batch(self) -> None:
-        batch = list(itertools.islice(self._discarded, DELETION_BATCH_SIZE))
+    async def _delete_batch(self) -> dict[str, DiskError]:
+        batch, errors = list(itertools.islice(self._discarded, DELETION_BATCH_SIZE)), {}
         async with self._locks.hold(*batch):
             # No promise counts a cached file. An open file or memory map keeps its bytes after the unlink.
             if batch := [segment_id for segment_id in batch if segment_id in self._discarded]:
-                await self.files.run_blocking(functools.partial(self._volume.delete_files, batch))
+                errors = await self.files.delete_each(batch)
             for segment_id in batch:
                 self._discarded.pop(segment_id, None)
+            self._discarded.update(dict.fromkeys(errors))  # At the end of the queue, so that they block no others.
+        return errors
 
     def _get_excess_bytes(self, size: int, extra_disk_bytes: int = 0) -> int:
         over_capacity = self.used_bytes + self.files.incoming_bytes + size - self.get_capacity_bytes()

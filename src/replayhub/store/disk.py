@@ -12,10 +12,10 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Self
 
-from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.errors import StorageFullError
 from replayhub.names import is_segment_id
 from replayhub.store.blocks import BLOCK_BYTES, allocate_block, slice_block
-from replayhub.store.volume import QUARANTINE, Chunk, FileStatus
+from replayhub.store.volume import QUARANTINE, Chunk, DiskError, FileStatus
 
 MAX_QUARANTINED_FILE_COUNT = 100
 READ_AHEAD_BYTES = 8 * 1024 * 1024
@@ -29,7 +29,7 @@ def translate_os_errors() -> Iterator[None]:
     except OSError as error:
         if error.errno in {errno.ENOSPC, errno.EDQUOT}:
             raise StorageFullError("The disk is full. Free disk space, or prune segments.") from error
-        raise UnavailableError(f"A disk operation failed: {error.strerror}.") from error
+        raise DiskError(f"A disk operation failed: {error.strerror}.") from error
 
 
 def sync_path(path: str | Path) -> None:
@@ -123,7 +123,8 @@ class DiskTemporaryFile(DiskFile):
     def close(self) -> None:
         if self._temporary_path:
             # R5: these bytes were never published, so no acknowledgement counted them.
-            self._temporary_path.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):  # The next start deletes what remains.
+                self._temporary_path.unlink()
         super().close()
 
 

@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import functools
 import math
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Iterator
 
 from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all, get_time
 from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT, BlockWriter, get_block_stop
-from replayhub.store.volume import Chunk, ReadableFile, TemporaryFile, Volume
+from replayhub.store.volume import Chunk, DiskError, ReadableFile, TemporaryFile, Volume
 
 READ_CHUNK_BYTES = 256 * 1024
 UPLOAD_CHUNK_BYTES = BLOCK_BYTES  # Each costs a round trip between the event loop and the HTTP client's threads.
@@ -72,7 +72,7 @@ class SegmentFiles:
             yield chunk
 
     async def verify_file(self, segment_id: str, *, from_disk: bool = False) -> SegmentHeader | None:
-        """Hash the stored file. Return its header, or None if it is missing, unreadable or damaged."""
+        """Hash a file. Return its header, or None if it is missing or damaged. Raise DiskError if it is unreadable."""
         file = self.volume.open_uncached(segment_id) if from_disk else self.volume.open_file(segment_id)
         if file is None:
             return None
@@ -85,10 +85,31 @@ class SegmentFiles:
             for offset in range(0, file.size, BLOCK_BYTES):
                 await self.run_blocking(functools.partial(hash_chunk, offset))
             return verifier.finish()
-        except (InvalidRequestError, UnavailableError):
+        except InvalidRequestError:
             return None
         finally:
             file.close()
+
+    async def is_usable(self, segment_id: str, *, from_disk: bool = False) -> bool:
+        """Return whether the file can be read now, and has the right hash."""
+        try:
+            return await self.verify_file(segment_id, from_disk=from_disk) is not None
+        except DiskError:
+            return False
+
+    async def delete_each(self, segment_ids: Iterable[str]) -> dict[str, DiskError]:
+        """Delete the files that can be deleted, and return the errors of the others by ID."""
+        errors = {}
+
+        def delete_files() -> None:
+            for segment_id in segment_ids:
+                try:
+                    self.volume.delete_files([segment_id])
+                except DiskError as error:
+                    errors[segment_id] = error
+
+        await self.run_blocking(delete_files)
+        return errors
 
 
 class IncomingSegment:

@@ -1,16 +1,22 @@
 """The file operations that protocol code may use. `DiskVolume` implements them; so does a simulated disk.
 
 Except for `open_*`, `get_*`, `duplicate` and `read_cached`, methods block and run in a `BlockingRunner`.
-A write that the disk cannot hold raises StorageFullError.
+A write that the disk cannot hold raises StorageFullError. Other failures raise DiskError.
 """
 
 from collections.abc import Iterable
 from typing import NamedTuple, Protocol, Self
 
+from replayhub.errors import UnavailableError
+
 Chunk = bytes | bytearray | memoryview
 
 SHARDS = tuple(f"{index:02x}" for index in range(256))
 QUARANTINE = "quarantine"
+
+
+class DiskError(UnavailableError):
+    """A file operation failed. The cause may be transient, so it does not prove that the file is damaged."""
 
 
 class FileStatus(NamedTuple):
