@@ -8,7 +8,6 @@ from collections.abc import AsyncIterator, Coroutine, Iterable, Mapping
 from typing import Any, TypeVar, cast
 
 from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.database import Transaction
 from replayhub.catalog.settings import (
     HUB_BOOTSTRAP_TYPES,
     AnySetting,
@@ -24,9 +23,10 @@ from replayhub.node.fetcher import SegmentFetcher
 from replayhub.node.follower import CatalogFollower
 from replayhub.node.links import HubLink, HubLinks
 from replayhub.node.progress import ThroughputMonitor
+from replayhub.node.prune_cleanup import PruneCleanup
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
-from replayhub.store.volume import QUARANTINE, DiskError
+from replayhub.store.volume import DiskError
 from replayhub.transport.messages.base import Empty, R, Request
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentPage
@@ -65,8 +65,7 @@ class Node(abc.ABC):
         self.cache = SegmentCache(cache_files, self.get_cache_capacity, self.catalog.check_not_pruned)
         self.throughput = ThroughputMonitor()
         self.fetcher = SegmentFetcher(self.catalog, self.cache, self.throughput, self.list_sources, self.start_task)
-        self.catalog.prune_listeners.append(self._discard_cached_on_commit)
-        self._has_new_prunes = asyncio.Event()
+        self._prune_cleanup = PruneCleanup(self.catalog, self.cache, self.durable_files)
         self._task_group: asyncio.TaskGroup | None = None
         self._tasks: dict[asyncio.Task[Any], None] = {}
 
@@ -100,7 +99,7 @@ class Node(abc.ABC):
                 await self.disk.save()
                 self.start_task(self.cache.load_entries())
                 self.start_task(repeat_forever(self.cache.delete_discarded))
-                self.start_task(repeat_forever(self._delete_pruned_from_quarantine))
+                self.start_task(repeat_forever(self._prune_cleanup.delete_quarantined))
                 self.start_task(repeat_forever(self.auditor.run_pass))
                 self.start_task(repeat_forever(self.auditor.repair_damaged_rows, ROW_REPAIR_INTERVAL_SECONDS))
                 for work in self.list_background_work():
@@ -210,16 +209,3 @@ class Node(abc.ABC):
             "free_bytes": self.durable_files.volume.get_free_bytes(),
             "links": [LinkStatus(link.name, link.url, link.is_up, link.error) for link in self.links],
         }
-
-    def _discard_cached_on_commit(self, transaction: Transaction, segment_ids: list[str]) -> None:
-        transaction.on_commit(lambda: self.cache.discard(segment_ids))
-        transaction.on_commit(self._has_new_prunes.set)
-
-    async def _delete_pruned_from_quarantine(self) -> None:
-        self._has_new_prunes.clear()
-        volume, run_blocking = self.durable_files.volume, self.environment.run_blocking
-        prunes = self.catalog.look_up(await run_blocking(lambda: volume.list_ids(QUARANTINE))).prunes
-        # R5: a prune is in effect. Where a replica or outbox file exists too, its owner deletes both.
-        if orphan_ids := [segment_id for segment_id in prunes if volume.get_status(segment_id) is None]:
-            await run_blocking(lambda: volume.delete_files(orphan_ids))
-        await self._has_new_prunes.wait()
