@@ -7,7 +7,8 @@ import numpy as np
 import torch
 from torch.utils.data import IterableDataset, get_worker_info
 
-from replayhub.client.reader import DEFAULT_BALANCE, Reader, normalize_balance, normalize_tasks, validate_count
+from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, normalize_tasks, validate_count
+from replayhub.client.reader import Reader
 from replayhub.client.segments import Segment
 from replayhub.errors import InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns

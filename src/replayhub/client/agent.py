@@ -9,10 +9,11 @@ from typing import Any, NoReturn, Self, SupportsIndex
 
 import msgspec
 
+from replayhub.client.arguments import normalize_tasks
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, validate_timeout
 from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
 from replayhub.client.pull import PullIterator
-from replayhub.client.reader import Reader, normalize_tasks
+from replayhub.client.reader import Reader
 from replayhub.client.receipts import Receipt, UnconfirmedSegments, publish_segment
 from replayhub.client.session import ClientSession
 from replayhub.client.session_channel import SessionChannel

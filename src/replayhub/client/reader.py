@@ -1,39 +1,17 @@
 """`Reader`: random access to segments, for replay."""
 
-import operator
 import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import SupportsIndex, cast
 
+from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, normalize_tasks, validate_count
 from replayhub.client.connection import Deadline, NodeConnection
 from replayhub.client.segments import Segment, read_segment
-from replayhub.errors import InvalidRequestError, NotFoundError, SegmentPrunedError, UnavailableError
-from replayhub.names import validate_name, validate_segment_id
+from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError
+from replayhub.names import validate_segment_id
 from replayhub.transport.blocking import INACTIVITY_TIMEOUT_SECONDS
 from replayhub.transport.messages.agent import Delivery
-from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, BalanceField, LocateSegment, SampleSegments
-
-DEFAULT_BALANCE = ("task", "site")
-
-
-def normalize_tasks(tasks: str | Iterable[str] | None) -> list[str] | None:
-    if tasks is None:
-        return None
-    return sorted({validate_name(task, "task") for task in ([tasks] if isinstance(tasks, str) else tasks)})
-
-
-def normalize_balance(balance: str | Iterable[str]) -> tuple[BalanceField, ...]:
-    fields = tuple(balance) if isinstance(balance, Iterable) and not isinstance(balance, str) else (balance,)
-    if any(name not in DEFAULT_BALANCE or fields.count(name) > 1 for name in fields):
-        raise InvalidRequestError(f'balance must hold "task", "site", both or neither, not {balance!r}.')
-    return cast("tuple[BalanceField, ...]", fields)
-
-
-def validate_count(value: object, name: str, minimum: int = 0, maximum: int = 2**64 - 1) -> int:
-    if not isinstance(value, SupportsIndex) or not minimum <= operator.index(value) <= maximum:
-        raise InvalidRequestError(f"{name} must be an integer from {minimum} to {maximum}, not {value!r}.")
-    return operator.index(value)
+from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, LocateSegment, SampleSegments
 
 
 @dataclass(frozen=True)

@@ -11,7 +11,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from replayhub.client.agent import Agent
-from replayhub.client.reader import DEFAULT_BALANCE, normalize_balance, validate_count
+from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, validate_count
 from replayhub.client.segments import Segment
 from replayhub.errors import InvalidCheckpointError, InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
