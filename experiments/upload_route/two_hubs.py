@@ -52,7 +52,7 @@ async def put_or_confirm_segment(hub, principal, upload, chunks):
         return await hub.uploads.store_second_copy(upload, chunks)
     await anext(chunks)
     async with asyncio.timeout(CONFIRMATION_TIMEOUT_SECONDS):
-        while hub.replicas._locks.is_locked(upload.id) or not hub.replicas.list_held([upload.id]):
+        while upload.id in hub.replicas._locks._released or not hub.replicas.list_held([upload.id]):
             await asyncio.sleep(POLL_SECONDS)
     return UploadResult("stored")
 

@@ -123,9 +123,6 @@ class KeyedLock:
     def __init__(self) -> None:
         self._released: dict[str, asyncio.Event] = {}
 
-    def is_locked(self, key: str) -> bool:
-        return key in self._released
-
     @contextlib.asynccontextmanager
     async def hold(self, *keys: str) -> AsyncIterator[None]:
         """Acquire all `keys` in one step, which rules out deadlock between holders of several keys."""

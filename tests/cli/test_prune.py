@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from replayhub.cli.prune import parse_timestamp
+from replayhub.cli.options import parse_timestamp
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import PrunePlan
 from replayhub.errors import SegmentPrunedError

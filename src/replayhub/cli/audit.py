@@ -8,7 +8,6 @@ import msgspec
 from replayhub.catalog.vectors import Heads
 from replayhub.cli import options
 from replayhub.cli.output import Progress, format_json, format_table, format_timestamp
-from replayhub.cli.prune import parse_timestamp
 from replayhub.client.network import NetworkClient
 from replayhub.transport.messages.access import ListAuditEvents
 from replayhub.units import format_count
@@ -17,7 +16,7 @@ from replayhub.units import format_count
 @click.command("audit")
 @options.kit_option
 @options.hub_option
-@click.option("--since", type=options.ParsedType("time", parse_timestamp), help="Omit earlier events.")
+@click.option("--since", type=options.TIME, help="Omit earlier events.")
 @options.create_timeout_option("30s", "each page")
 @options.json_option
 def command(kit_path: Path, hub_name: str | None, since: float | None, timeout_seconds: float, as_json: bool) -> None:

@@ -2,13 +2,12 @@
 
 import functools
 import sys
-import time
 from pathlib import Path
 
 import click
 
 from replayhub.cli.options import create_timeout_option, hub_option, json_option, kit_option, sites_option, tasks_option
-from replayhub.cli.output import format_json
+from replayhub.cli.output import format_json, format_timestamp
 from replayhub.client.listing import prefetch_pages
 from replayhub.client.network import NetworkClient
 from replayhub.transport.kit import load_kit
@@ -49,5 +48,5 @@ def command(
 
 
 def _format_entry(entry: SegmentEntry) -> str:
-    timestamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(entry.time))
+    timestamp = format_timestamp(entry.time)
     return f"{entry.id}  {timestamp}  {_format_size(entry.size):>8}  {entry.task}  {entry.site}/{entry.agent}"

@@ -1,5 +1,6 @@
 """Parameter types and options that several commands share."""
 
+import datetime
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -40,6 +41,15 @@ def _parse_timeout(text: str) -> float:
     return seconds
 
 
+def parse_timestamp(text: str) -> float:
+    """Return the Unix time of an ISO 8601 date or time. Without an offset it is UTC, as in `replayhub list`."""
+    try:
+        timestamp = datetime.datetime.fromisoformat(text)
+    except ValueError:
+        raise InvalidRequestError(f"Invalid time {text!r:.100}: write 2026-03-01 or 2026-03-01T14:30+01:00.") from None
+    return timestamp.replace(tzinfo=timestamp.tzinfo or datetime.UTC).timestamp()
+
+
 def _parse_reason(text: str) -> str:
     if not text.strip() or len(text) > MAX_TEXT_LENGTH:
         raise InvalidRequestError(f"Expected 1 to {MAX_TEXT_LENGTH} characters of text.")
@@ -48,6 +58,7 @@ def _parse_reason(text: str) -> str:
 
 FILE = click.Path(dir_okay=False, path_type=Path)
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
+TIME = ParsedType("time", parse_timestamp)
 TIMEOUT = ParsedType("duration", _parse_timeout)
 REASON = ParsedType("text", _parse_reason)
 

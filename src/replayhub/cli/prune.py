@@ -1,6 +1,5 @@
 """`replayhub prune`."""
 
-import datetime
 import itertools
 import time
 from collections.abc import Iterable, Iterator, Mapping
@@ -14,23 +13,12 @@ from replayhub.cli import options
 from replayhub.cli.output import Progress, print_result, require_confirmation
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, wait_for_propagation
-from replayhub.errors import ConflictError, InvalidRequestError
+from replayhub.errors import ConflictError
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.admin import Propagation
 from replayhub.transport.messages.status import SegmentFilter
 from replayhub.units import format_count, format_size, parse_duration
 
-
-def parse_timestamp(text: str) -> float:
-    """Return the Unix time of an ISO 8601 date or time. Without an offset it is UTC, as in `replayhub list`."""
-    try:
-        timestamp = datetime.datetime.fromisoformat(text)
-    except ValueError:
-        raise InvalidRequestError(f"Invalid time {text!r:.100}: write 2026-03-01 or 2026-03-01T14:30+01:00.") from None
-    return timestamp.replace(tzinfo=timestamp.tzinfo or datetime.UTC).timestamp()
-
-
-_TIME = options.ParsedType("time", parse_timestamp)
 _AGE = options.ParsedType("age", lambda text: time.time() - parse_duration(text))
 _AGENT = options.create_name_type("agent")
 
@@ -43,8 +31,10 @@ _AGENT = options.create_name_type("agent")
 @options.tasks_option
 @options.sites_option
 @click.option("--agent", "agents", type=_AGENT, multiple=True, help="Select only this agent name. Repeatable.")
-@click.option("--since", type=_TIME, help="Select only segments saved at or after this ISO 8601 time (default UTC).")
-@click.option("--until", type=_TIME, help="Select only segments saved before this time.")
+@click.option(
+    "--since", type=options.TIME, help="Select only segments saved at or after this ISO 8601 time (default UTC)."
+)
+@click.option("--until", type=options.TIME, help="Select only segments saved before this time.")
 @click.option("--older-than", "cutoff_time", type=_AGE, help="Select only segments older than this, as in 30d.")
 @click.option("--reason", type=options.REASON, help="Recorded permanently, and shown to agents. Required to prune.")
 @click.option("--dry-run", is_flag=True, help="Show the preview and change nothing.")

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from replayhub.catalog.settings import AnySetting
-from replayhub.config_files import Duration, Rate, Size, read_text
+from replayhub.config_files import Duration, Rate, Size, read_text, write_private_file
 from replayhub.errors import ConfigurationError
 from replayhub.names import Name
 
@@ -117,6 +117,9 @@ class NodeDirectory:
             return msgspec.json.decode(read_text(self.identity_path), type=NodeIdentity)
         except msgspec.DecodeError as error:
             raise ConfigurationError(f"{self.identity_path} is damaged: {error}. Restore it from a copy.") from error
+
+    def write_identity(self, identity: NodeIdentity) -> None:
+        write_private_file(self.identity_path, msgspec.json.format(msgspec.json.encode(identity).decode()))
 
 
 def parse_address(address: str) -> tuple[str, int]:

@@ -4,11 +4,8 @@ import asyncio
 import logging
 from collections.abc import Iterable
 
-import msgspec
-
 from replayhub.catalog.settings import AnySetting, Settings
-from replayhub.config_files import write_private_file
-from replayhub.deployment.config import NodeDirectory, NodeIdentity
+from replayhub.deployment.config import NodeDirectory
 from replayhub.node.base import Node
 
 logger = logging.getLogger(__name__)
@@ -20,7 +17,7 @@ async def record_next_change(node: Node, directory: NodeDirectory) -> None:
     if (current := node.list_bootstrap_settings()) != identity.settings:
         identity.settings = current
         try:
-            await asyncio.to_thread(_write_identity, directory, identity)
+            await asyncio.to_thread(directory.write_identity, identity)
         except OSError as error:
             logger.warning("Cannot update %s: %s.", directory.identity_path, error.strerror)
     await node.catalog.changed.wait_until(lambda: settings.change_count != change_count)
@@ -30,8 +27,4 @@ def merge_settings(directory: NodeDirectory, settings: Iterable[AnySetting]) -> 
     """Update a directory that missed changes of membership, such as a backup, with the network's `settings`."""
     identity = directory.load_identity()
     identity.settings = Settings([*identity.settings, *settings]).list_settings()
-    _write_identity(directory, identity)
-
-
-def _write_identity(directory: NodeDirectory, identity: NodeIdentity) -> None:
-    write_private_file(directory.identity_path, msgspec.json.format(msgspec.json.encode(identity).decode()))
+    directory.write_identity(identity)

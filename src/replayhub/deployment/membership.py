@@ -91,7 +91,7 @@ def _load_token(client: NetworkClient, directory: NodeDirectory, hub: HubEntry) 
             f"{directory.path} is not the directory of {hub.name} at {hub.address} in this network, and credentials "
             "are never overwritten. Move it elsewhere."
         )
-    return read_text(directory.token_path).strip()
+    return directory.load_token()
 
 
 def refresh_hub_directory(client: NetworkClient, directory: NodeDirectory) -> str:

@@ -142,7 +142,7 @@ def _write_credentials(
 ) -> None:
     directory = NodeDirectory(path)
     path.mkdir(parents=True)
-    write_private_file(directory.identity_path, msgspec.json.format(msgspec.json.encode(identity).decode()))
+    directory.write_identity(identity)
     write_private_file(directory.token_path, token)
     write_private_file(directory.ca_path, ca_certificate)
     write_private_file(directory.certificate_path, server.chain_pem)
