@@ -34,12 +34,12 @@ MUTANTS = {
         "A record takes effect without a second hub",
         "hub/author.py",
         "        # R2: a dot is in effect",
-        "        await self._catalog.confirm(dict([dot]))\n        # R2: a dot is in effect",
+        "        await self._catalog.confirm_pending(dict([dot]))\n        # R2: a dot is in effect",
     ),
     "R4": Mutant(
         'A hub answers "saved" without the second copy',
         "hub/upload.py",
-        ", self._forward(incoming, upload))",
+        ", self._forward_segment(incoming, upload))",
         ")",
     ),
     "R5": Mutant(
@@ -54,7 +54,7 @@ MUTANTS = {
         "        await self._index.record_attempts(settled, unsettled)",
         "        ids = [row.id for row in unsettled if own_name not in placement.select_homes(row.id)]\n"
         "        with self._replicas.mark_for_eviction(ids) as nonce:\n"
-        "            await self._replicas.evict(ids, nonce)\n"
+        "            await self._replicas.evict_replicas(ids, nonce)\n"
         "        await self._index.record_attempts(settled, unsettled)",
     ),
     "R6-hash": Mutant(
@@ -90,7 +90,7 @@ MUTANTS = {
     "R12": Mutant(
         "A hub with an old disk answers clients at once",
         "hub/hub.py",
-        "return self.readiness.describe_obstacle()",
+        "return self.readiness.get_not_ready_reason()",
         "return None",
     ),
     "R12-majority": Mutant(

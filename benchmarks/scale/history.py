@@ -79,7 +79,7 @@ async def _write_catalog(path: Path, segment_count: int, stream_count: int) -> N
             stream = create_stream_id(generator.getrandbits(ORIGIN_BITS), Kind.ADD)
             for start in range(first, stop, BATCH_SIZE):
                 numbers = range(start, min(stop, start + BATCH_SIZE))
-                await catalog.merge([Run(stream, start - first + 1, list(map(_encode_add, numbers)))])
+                await catalog.merge_runs([Run(stream, start - first + 1, list(map(_encode_add, numbers)))])
 
 
 def build_catalog(cache_directory: Path, segment_count: int, stream_count: int) -> Path:

@@ -20,7 +20,7 @@ from replayhub.catalog.database import Database
 from replayhub.concurrency import run_in_thread
 
 FRAME_HEADER_BYTES = 4
-UPKEEP_WRITE_COUNT = 2000
+UPDATE_COUNT = 2000
 
 DIGESTS = {
     "version vector": VectorExchange,
@@ -71,9 +71,9 @@ def serve_digest(digest_name, path, address):
         connection.send_bytes(msgspec.msgpack.encode(time.process_time() - start_time))
 
 
-def measure_upkeep(digest, batch_size):
+def measure_update_cost(digest, batch_size):
     generator = random.Random(0)
-    rows = [(position, create_body(generator)) for position in range(1, UPKEEP_WRITE_COUNT + 1)]
+    rows = [(position, create_body(generator)) for position in range(1, UPDATE_COUNT + 1)]
     batches = [rows[start : start + batch_size] for start in range(0, len(rows), batch_size)]
     return measure_cpu(list, map(digest.record_writes, batches))[1] / len(rows)
 
@@ -99,6 +99,6 @@ def measure_digest(digest_name, local_path, remote_path):
             result.exchange_seconds = local_seconds + msgspec.msgpack.decode(connection.recv_bytes())
         peer.join()
     if digest.record_writes:
-        result.single_write_seconds = measure_upkeep(digest, batch_size=1)
-        result.batched_write_seconds = measure_upkeep(digest, batch_size=1000)
+        result.single_write_seconds = measure_update_cost(digest, batch_size=1)
+        result.batched_write_seconds = measure_update_cost(digest, batch_size=1000)
     return result

@@ -17,7 +17,7 @@ class PrefixMerkleTree:
         self._toggle_hashes(items[:, 0])
 
     def record_writes(self, rows):
-        """Update the tree. The sorted items represent a database index, whose upkeep is not counted."""
+        """Update the tree. The sorted items represent a database index, whose maintenance is not counted."""
         self._toggle_hashes(create_items(rows)[:, 0])
 
     def handle_request(self, request):

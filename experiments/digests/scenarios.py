@@ -26,7 +26,7 @@ def partition_catalogs(paths, difference_count, generator):
         async with open_database(path) as database:
             catalog = Catalog(database)
             for stream, head in sorted(catalog.vector.heads.items())[side_index::2][:HUB_COUNT_PER_SIDE]:
-                await catalog.merge([Run(stream, head + 1, [create_body(generator) for _ in range(run_length)])])
+                await catalog.merge_runs([Run(stream, head + 1, [create_body(generator) for _ in range(run_length)])])
                 positions.update(catalog.get_positions(stream, head + 1, head + run_length))
 
     for side_index, path in enumerate(paths):

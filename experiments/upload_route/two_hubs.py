@@ -58,5 +58,5 @@ async def put_or_confirm_segment(hub, principal, upload, chunks):
 
 
 patch.object(Uploader, "_save_segment", send_both_copies).start()
-patch.object(UploadReceiver, "_forward", request_confirmation).start()
+patch.object(UploadReceiver, "_forward_segment", request_confirmation).start()
 patch.object(Hub, "put_segment", put_or_confirm_segment).start()

@@ -108,10 +108,10 @@ class OverloadedError(UnavailableError):
 
 
 class StorageFullError(UnavailableError):
-    """The disk or the storage cap has no room for the write."""
+    """The disk or the storage cap has no space for the write."""
 
     http_status = 507
 
 
 class OutboxFullError(StorageFullError):
-    """The site's outbox has no room until queued segments are saved."""
+    """The site's outbox has no space until queued segments are saved."""

@@ -45,7 +45,7 @@ async def merge_records(catalog, origin, records):
     """Put `records` into effect at the end of the stream of `origin`."""
     stream = create_stream_id(origin, Kind.ADD if isinstance(records[0], Add) else Kind.PRUNE)
     bodies = list(map(msgspec.msgpack.encode, records))
-    await catalog.merge([Run(stream, catalog.vector.heads.get(stream, 0) + 1, bodies)])
+    await catalog.merge_runs([Run(stream, catalog.vector.heads.get(stream, 0) + 1, bodies)])
 
 
 async def list_ids(catalog):

@@ -27,8 +27,8 @@ async def test_partial_repeated_and_misdirected_deltas_converge(seed):
                 pruned_ids.update(segment_ids)
             sender, receiver = generator.sample(catalogs, 2)
             deltas.append(read_delta(sender, sender.vector.heads, receiver.vector.heads, generator.randint(1, 20))[0])
-            await receiver.merge(generator.choice(deltas))
-            await receiver.merge(deltas[-1])
+            await receiver.merge_runs(generator.choice(deltas))
+            await receiver.merge_runs(deltas[-1])
             # R9: every add under the vector is either listed or explained by a prune.
             lookup = receiver.look_up(IDS)
             for stream, head in receiver.get_heads(Kind.ADD).items():
@@ -37,7 +37,7 @@ async def test_partial_repeated_and_misdirected_deltas_converge(seed):
             is_complete = False
             while not is_complete:
                 runs, is_complete = read_delta(sender, sender.vector.heads, receiver.vector.heads, 7)
-                await receiver.merge(runs)
+                await receiver.merge_runs(runs)
         expected = sorted(set().union(*added_ids.values()) - pruned_ids)
         for catalog in catalogs:
             assert await list_ids(catalog) == expected
@@ -47,10 +47,10 @@ async def test_partial_repeated_and_misdirected_deltas_converge(seed):
 @run_async
 async def test_record_stays_pending_across_a_restart_until_a_peer_stores_it(tmp_path):
     async with open_catalog(tmp_path / "catalog.db") as catalog:
-        dot = await catalog.append(create_stream_id(1, Kind.ADD), list(map(create_add, IDS[:2])))
+        dot = await catalog.append_records(create_stream_id(1, Kind.ADD), list(map(create_add, IDS[:2])))
     async with open_catalog(tmp_path / "catalog.db") as catalog:
         assert await list_ids(catalog) == []
-        await catalog.confirm({dot.stream: 1})
+        await catalog.confirm_pending({dot.stream: 1})
         assert await list_ids(catalog) == IDS[:1]
 
 
@@ -81,5 +81,5 @@ async def test_known_records_cause_no_commit():
     async with open_catalog() as catalog:
         await merge_records(catalog, 1, list(map(create_add, IDS)))
         commit_count = catalog.database.commit_count
-        await catalog.merge(read_delta(catalog, catalog.vector.heads, {}, len(IDS))[0], values={"witness/hub": 1})
+        await catalog.merge_runs(read_delta(catalog, catalog.vector.heads, {}, len(IDS))[0], values={"witness/hub": 1})
         assert catalog.database.commit_count == commit_count

@@ -15,7 +15,7 @@ from replayhub.transport.messages.reader import SampleSegments
 async def merge_records(catalog, origin, kind, records):
     stream = create_stream_id(origin, kind)
     first_sequence = catalog.vector.heads.get(stream, 0) + 1
-    await catalog.merge([Run(stream, first_sequence, list(map(msgspec.msgpack.encode, records)))])
+    await catalog.merge_runs([Run(stream, first_sequence, list(map(msgspec.msgpack.encode, records)))])
 
 
 def create_add(digest):

@@ -33,7 +33,9 @@ def test_abandoned_listing_and_audit_do_not_starve_checkpoints(monkeypatch):
         async def write_records(first_index, record_count):
             for start in range(first_index, first_index + record_count, 200):
                 start_time = world.loop.time()
-                await hub.node.catalog.append(stream, [create_add(get_id(start + offset)) for offset in range(200)])
+                await hub.node.catalog.append_records(
+                    stream, [create_add(get_id(start + offset)) for offset in range(200)]
+                )
                 assert world.loop.time() - start_time < 0.1  # Less than one wait for the network.
                 assert (world.directory / f"{hub.name}.db-wal").stat().st_size <= MAX_WAL_BYTES
                 await asyncio.sleep(0.1)

@@ -40,7 +40,7 @@ def test_interrupted_sync_fetches_the_remaining_records(monkeypatch, fault, batc
         await asyncio.sleep(5)
         for upload in uploads:
             await world.create_channel(sender, world.sites[0].name).put_segment(upload, world.read_chunks(upload))
-        batch_indexes, interrupted, merge = itertools.count(), asyncio.Event(), receiver.node.catalog.merge
+        batch_indexes, interrupted, merge = itertools.count(), asyncio.Event(), receiver.node.catalog.merge_runs
 
         async def interrupt_merge(runs, values=None):
             if not runs or next(batch_indexes) != batch_index:
@@ -58,7 +58,7 @@ def test_interrupted_sync_fetches_the_remaining_records(monkeypatch, fault, batc
             assert receiver.query("SELECT total(stored_head) FROM streams") == [(len(read_bodies(receiver)),)]
             return read_bodies(receiver) == read_bodies(sender)
 
-        receiver.node.catalog.merge = interrupt_merge
+        receiver.node.catalog.merge_runs = interrupt_merge
         world.network.dropped_pairs = {(receiver.name, other_hub.name), (other_hub.name, receiver.name)}
         await world.wait_until(interrupted.is_set)
         await asyncio.sleep(1)

@@ -75,7 +75,7 @@ class Oracle:
         def record_prunes(transaction, segment_ids):
             transaction.on_commit(lambda: self.pruned_ids.update(segment_ids))
 
-        async def append_records(stream, records, append=node.catalog.append):
+        async def append_records(stream, records, append=node.catalog.append_records):
             if isinstance(records[0], Prune) and records[0].actor == node.name:
                 self._check_cap_prune(node, records[0])
             return await append(stream, records)
@@ -85,7 +85,7 @@ class Oracle:
             self.pruned_ids.update(segment_id for segment_id in self.payloads if bytes.fromhex(segment_id) in body)
         machine.process.after_step = check_step
         node.catalog.prune_listeners.append(record_prunes)
-        node.catalog.append = append_records
+        node.catalog.append_records = append_records
         if node.disk.is_recovering:
             self._world.counts["R12: hub recovers" if machine.is_hub else "R16: site recovers"] += 1
         elif machine.is_hub:

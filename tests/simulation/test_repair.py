@@ -41,14 +41,13 @@ def test_batch_neither_sends_nor_stores_damaged_or_pruned_bytes():
         async def store_and_read():
             store = hub.node.replicas
             await store.index.insert_missing(uploads)
-            assert await store.store_small({row: contents[row.id] for row in store.index.get_replicas(contents)}) == [
-                good.id
-            ]
+            received = {row: contents[row.id] for row in store.index.get_replicas(contents)}
+            assert await store.store_small_replicas(received) == [good.id]
             assert store.index.get_state(good.id) == ReplicaState.HELD
             assert set(hub.disk.durable.names) == {good.id}
-            assert await store.read_small(list(contents)) == {good.id: contents[good.id]}
+            assert await store.read_small_replicas(list(contents)) == {good.id: contents[good.id]}
             hub.disk.durable.names[good.id].data = contents[pruned.id]
-            assert await store.read_small([good.id]) == {}
+            assert await store.read_small_replicas([good.id]) == {}
 
         await hub.process.start_task(store_and_read())
 

@@ -112,7 +112,9 @@ class World:
         faults = self.client_process.start_task(FaultInjector(self).run_faults())
         await asyncio.sleep(self.generator.choice([10, 20, 40]))
         self.is_under_load, self.network.fault_probability = False, 0.0
-        await self._wait_until(lambda: [] if faults.done() else ["R13: a membership change is stuck"], REPAIR_SECONDS)
+        await self._wait_until(
+            lambda: [] if faults.done() else ["R13: a membership change has stalled"], REPAIR_SECONDS
+        )
         self.log("faults have stopped")
         await self._wait_until(functools.partial(self._find_unlisted, set(self.oracle.saved_ids)), CONVERGENCE_SECONDS)
         await asyncio.gather(*workloads)

@@ -26,13 +26,13 @@ class Catalog(CatalogView):
         # Called on commit with the positions in effect that were collected or restored.
         self.rewrite_listeners: list[Callable[[list[int]], None]] = []
 
-    async def append(self, stream: int, records: Sequence[msgspec.Struct]) -> Dot:
+    async def append_records(self, stream: int, records: Sequence[msgspec.Struct]) -> Dot:
         """Store new records of this hub's `stream` as pending, and return the dot of the last one."""
 
         bodies = list(map(msgspec.msgpack.encode, records))
         validate_run(Run(stream, 1, list(bodies)))  # Peers would refuse it, and so everything after it.
 
-        def append_records(transaction: Transaction) -> Dot:
+        def write_records(transaction: Transaction) -> Dot:
             stored_head, effective_head = self._open_stream(transaction, stream)
             head = stored_head + len(records)
             positions = self.get_positions(stream, stored_head + 1, head)
@@ -40,9 +40,9 @@ class Catalog(CatalogView):
             self._write_heads(transaction, stream, head, effective_head)
             return Dot(stream, head)
 
-        return await self.database.write(append_records)
+        return await self.database.write(write_records)
 
-    async def confirm(self, peer_heads: Mapping[int, int]) -> None:
+    async def confirm_pending(self, peer_heads: Mapping[int, int]) -> None:
         """Put into effect the pending records that another hub reports as stored.
 
         R2: a hub's vector covers only what it has committed, so these records are durable on two hubs.
@@ -53,21 +53,21 @@ class Catalog(CatalogView):
             last_sequence = min(stored_head, peer_heads.get(stream, 0))
             if first_sequence <= last_sequence:
                 runs.append(self.read_run(stream, first_sequence, last_sequence))
-        await self.merge(runs)
+        await self.merge_runs(runs)
 
     def read_run(self, stream: int, first_sequence: int, last_sequence: int) -> Run:
         positions = self.get_positions(stream, first_sequence, last_sequence)
         bodies = self.read_bodies(positions)
         return Run(stream, first_sequence, [bodies[position] for position in positions])
 
-    async def merge(self, runs: Sequence[Run], values: Mapping[str, object] | None = None) -> None:
+    async def merge_runs(self, runs: Sequence[Run], values: Mapping[str, object] | None = None) -> None:
         """Store `runs` and put them into effect, in order and atomically. If any is new, store `values` too.
 
         R2: the sender is a hub that stores these records durably, so on a hub this commit is the second copy. Sites
         are only sent records that are already in effect.
         """
 
-        def merge_runs(transaction: Transaction) -> None:
+        def write_records(transaction: Transaction) -> None:
             for key, value in (values or {}).items():
                 transaction.set_value(key, value)
             for run in runs:
@@ -78,25 +78,25 @@ class Catalog(CatalogView):
                 if bodies := run.bodies[known_count:]:
                     head = effective_head + len(bodies)
                     positions = self.get_positions(run.stream, effective_head + 1, head)
-                    self._apply(transaction, get_kind(run.stream), dict(zip(positions, bodies, strict=True)))
+                    self._apply_records(transaction, get_kind(run.stream), dict(zip(positions, bodies, strict=True)))
                     self._write_heads(transaction, run.stream, max(stored_head, head), head)
 
         for run in runs:
             validate_run(run)
         if any(run.first_sequence + len(run.bodies) - 1 > self.vector.heads.get(run.stream, 0) for run in runs):
-            await self.database.write(merge_runs)
+            await self.database.write(write_records)
 
-    async def restore(self, bodies: rows.Bodies) -> None:
+    async def restore_records(self, bodies: rows.Bodies) -> None:
         """Rewrite records that are already under the vector, together with their index entries and effects."""
 
-        def restore_records(transaction: Transaction) -> None:
+        def write_records(transaction: Transaction) -> None:
             records = {position: body for position, body in bodies.items() if body}
             rows.write_bodies(transaction, records)
             rows.clear_gaps(transaction, records)
             for kind in Kind:
                 selected = {position: body for position, body in bodies.items() if self.get_kind_at(position) == kind}
                 totals = self.get_totals(transaction)
-                self._apply(transaction, kind, selected)
+                self._apply_records(transaction, kind, selected)
                 if kind == Kind.ADD:  # These adds were counted when they took effect.
                     transaction.set_value("catalog_totals", totals)
             for position in bodies:
@@ -105,7 +105,7 @@ class Catalog(CatalogView):
             transaction.on_commit(self.changed.notify)
 
         if bodies:
-            await self.database.write(restore_records)
+            await self.database.write(write_records)
 
     def _open_stream(self, transaction: Transaction, stream: int) -> tuple[int, int]:
         """Return the stored and the effective head of `stream`, and give it a local number if it is new."""
@@ -119,7 +119,7 @@ class Catalog(CatalogView):
         transaction.execute("INSERT OR REPLACE INTO streams VALUES (?, ?, ?, ?)", *row)
         transaction.on_commit(lambda: self._publish_heads(stream, stored_head, effective_head))
 
-    def _apply(self, transaction: Transaction, kind: int, bodies: rows.Bodies) -> None:
+    def _apply_records(self, transaction: Transaction, kind: int, bodies: rows.Bodies) -> None:
         records = {position: body for position, body in bodies.items() if body}
         # R9: the sender transmitted the prunes that explain these gaps first, or knew that this node holds them.
         rows.write_gaps(transaction, bodies.keys() - records.keys())

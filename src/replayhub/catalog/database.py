@@ -32,7 +32,7 @@ _DAMAGE_ERRORS = (apsw.CorruptError, apsw.NotADBError)
 
 
 class DatabaseDamagedError(Exception):
-    """The database cannot be repaired row by row. The node must stop, set the file aside and recover."""
+    """The database cannot be repaired row by row. The node must stop, quarantine the file and recover."""
 
 
 class Reader:

@@ -117,8 +117,8 @@ def remove_hub(
         with Progress() as progress:
             membership.remove_hub(client, request, timeout_seconds, progress.show_message)
     membership.update_admin_kit(client, kit_path)
-    advice = "'replayhub verify' shows when two copies are restored." if is_dead else "Its process can be stopped."
-    print_result({"name": name, "state": "removed"}, f"{name} is removed. {advice}", as_json=as_json)
+    next_step = "'replayhub verify' shows when two copies are restored." if is_dead else "Its process can be stopped."
+    print_result({"name": name, "state": "removed"}, f"{name} is removed. {next_step}", as_json=as_json)
 
 
 @command.command("refresh")

@@ -180,7 +180,7 @@ class _NodeProcess:
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await self._wait_for_stop_or_deletion(stop_requested)
             except* DatabaseDamagedError as group:
-                path = self._data.set_database_aside()
+                path = self._data.quarantine_database()
                 logger.error("The catalog is damaged (%s). It was moved to %s.", group.exceptions[0], path)
 
     async def _wait_for_stop_or_deletion(self, stop_requested: asyncio.Event) -> None:

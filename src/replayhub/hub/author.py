@@ -60,7 +60,7 @@ class RecordAuthor:
 
     async def _publish_records(self, kind: Kind, records: Sequence[msgspec.Struct]) -> Dot:
         self._check_writable()
-        dot = await self._catalog.append(create_stream_id(self._origin, kind), records)
+        dot = await self._catalog.append_records(create_stream_id(self._origin, kind), records)
         # R2: a dot is in effect only after a second hub has committed the record and this hub has committed that fact.
         if await self._catalog.changed.wait_until(
             lambda: self._catalog.is_in_effect(dot), CONFIRMATION_TIMEOUT_SECONDS

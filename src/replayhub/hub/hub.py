@@ -150,8 +150,8 @@ class Hub(Node):
     def authenticate(self, token: str) -> Principal:
         return self.authenticator.authenticate(token)
 
-    def describe_obstacle(self) -> str | None:
-        return self.readiness.describe_obstacle()
+    def get_not_ready_reason(self) -> str | None:
+        return self.readiness.get_not_ready_reason()
 
     def _check_writable(self) -> None:
         if self.follower.is_sealed:

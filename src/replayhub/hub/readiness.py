@@ -15,7 +15,7 @@ class Readiness:
         self._reconcile_files = reconcile_files
         self._exchange_counts: dict[str, int] = {}
 
-    def describe_obstacle(self) -> str | None:
+    def get_not_ready_reason(self) -> str | None:
         if self._node.disk.is_recovering:
             return (
                 f"is recovering, and has yet to catch up with: {', '.join(self.list_awaited_hubs()) or 'its files'}. "

@@ -99,7 +99,7 @@ class Repairer:
                     ReadSmallReplicas([item.id for item in batch]), SURVEY_TIMEOUT_SECONDS
                 )
                 if received := {replica: contents[replica.id] for replica in batch if replica.id in contents}:
-                    acquired_ids.update(await self._replicas.store_small(received))
+                    acquired_ids.update(await self._replicas.store_small_replicas(received))
 
         await gather_all(
             *(
@@ -113,7 +113,7 @@ class Repairer:
 
     async def _try_acquisition(self, replica: Replica) -> bool:
         try:
-            await self._replicas.acquire(replica)
+            await self._replicas.acquire_replica(replica)
         except ReplayHubError as error:
             logger.info("Cannot obtain a replica of %s yet: %s", replica.id, error)
             return False
@@ -185,4 +185,5 @@ class Repairer:
         for segment_ids in split_by_size(replicas):
             with self._replicas.mark_for_eviction(segment_ids) as nonce:
                 vouchers = await self._surveyor.collect_vouches(voucher_names, segment_ids, nonce)
-                await self._replicas.evict([item for item in segment_ids if len(vouchers[item]) >= COPY_COUNT], nonce)
+                vouched_ids = [item for item in segment_ids if len(vouchers[item]) >= COPY_COUNT]
+                await self._replicas.evict_replicas(vouched_ids, nonce)

@@ -7,7 +7,7 @@ from replayhub.node.placement import COPY_COUNT
 
 
 class HubAvailability(NamedTuple):
-    accepting: Set[str]  # Answered, and have room.
+    accepting: Set[str]  # Answered, and have free space.
     awaited: Set[str]  # Did not answer, but have been away for less than `repair_delay`.
 
 

@@ -100,12 +100,12 @@ class ReplicaIndex:
         due: float | None = self._database.query(sql, state)[0][0]
         return due
 
-    def _select(self, condition: str, *parameters: Any) -> list[Replica]:
+    def _select_rows(self, condition: str, *parameters: Any) -> list[Replica]:
         rows = self._database.query(f"SELECT * FROM replicas WHERE {condition}", *parameters)
         return [Replica(digest.hex(), *columns) for digest, *columns in rows]
 
     def get_replicas(self, segment_ids: Iterable[str]) -> list[Replica]:
-        return self._select(ID_IN_LIST, encode_list(segment_ids))
+        return self._select_rows(ID_IN_LIST, encode_list(segment_ids))
 
     def get_state(self, segment_id: str) -> ReplicaState | None:
         return next((replica.state for replica in self.get_replicas([segment_id])), None)
@@ -117,7 +117,7 @@ class ReplicaIndex:
         return joined_ids.lower().split()
 
     def list_page(self, after_id: str, limit: int) -> list[Replica]:
-        return self._select("id > unhex(?) ORDER BY id LIMIT ?", after_id, limit)
+        return self._select_rows("id > unhex(?) ORDER BY id LIMIT ?", after_id, limit)
 
     def list_groups(self) -> list[ReplicaGroup]:
         return [ReplicaGroup(*row) for row in self._database.query("SELECT * FROM replica_totals WHERE count > 0")]
@@ -126,7 +126,8 @@ class ReplicaIndex:
         return sum(group.byte_count for group in self.list_groups() if group.state != ReplicaState.MISSING)
 
     async def wait_for_due(self, state: ReplicaState, limit: int) -> list[Replica]:
-        while not (due := self._select("state = ? AND due <= ? ORDER BY due LIMIT ?", state, self._get_now(), limit)):
+        condition = "state = ? AND due <= ? ORDER BY due LIMIT ?"
+        while not (due := self._select_rows(condition, state, self._get_now(), limit)):
             next_due = self._get_due("min", state)
             delay_seconds = None if next_due is None else next_due - self._get_now() + BATCHING_DELAY_SECONDS
             await self._scheduled[state].wait(delay_seconds)
@@ -153,12 +154,12 @@ class ReplicaIndex:
     async def insert_held(self, uploads: Iterable[Upload]) -> None:
         due = self._get_now() + FIRST_CHECK_DELAY_SECONDS
         update = "UPDATE SET state = excluded.state, size = excluded.size, due = excluded.due, attempt_count = 0"
-        await self._insert(uploads, ReplicaState.HELD, due, on_conflict=update)
+        await self._insert_rows(uploads, ReplicaState.HELD, due, on_conflict=update)
 
     async def insert_missing(self, uploads: Iterable[Upload]) -> None:
-        await self._insert(uploads, ReplicaState.MISSING, self._get_now(), on_conflict="NOTHING")
+        await self._insert_rows(uploads, ReplicaState.MISSING, self._get_now(), on_conflict="NOTHING")
 
-    async def _insert(self, uploads: Iterable[Upload], state: ReplicaState, due: float, on_conflict: str) -> None:
+    async def _insert_rows(self, uploads: Iterable[Upload], state: ReplicaState, due: float, on_conflict: str) -> None:
         await self._write_rows(
             "INSERT INTO replicas (id, size, site, agent, state, due, partner) VALUES (unhex(?), ?, ?, ?, ?, ?, ?) "
             f"ON CONFLICT DO {on_conflict}",

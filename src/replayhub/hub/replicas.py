@@ -92,7 +92,7 @@ class ReplicaStore:
         async with self._reserve_space(upload.size), self._files.create_incoming(upload.id, upload.size) as incoming:
             yield incoming
 
-    async def store(self, incoming: IncomingSegment, upload: Upload, chunks: AsyncIterable[Chunk]) -> None:
+    async def store_replica(self, incoming: IncomingSegment, upload: Upload, chunks: AsyncIterable[Chunk]) -> None:
         """Store a replica. Returning vouches for it.
 
         The file was verified, and it, its name and its row are synced. It replaced any older file, so a re-upload
@@ -106,8 +106,8 @@ class ReplicaStore:
             self._eviction_marks.pop(upload.id, None)
         self._node.cache.discard([upload.id])
 
-    async def store_small(self, contents: Mapping[Replica, bytes]) -> list[str]:
-        """Turn missing replicas into held ones, with the guarantees of `store`. Return the IDs that were stored.
+    async def store_small_replicas(self, contents: Mapping[Replica, bytes]) -> list[str]:
+        """Turn missing replicas into held ones, with the guarantees of `store_replica`. Return the stored IDs.
 
         Their rows exist already, so each file has its metadata before it is named.
         """
@@ -125,11 +125,11 @@ class ReplicaStore:
         self._node.cache.discard(stored_ids)
         return stored_ids
 
-    async def read_small(self, segment_ids: list[str]) -> dict[str, bytes]:
+    async def read_small_replicas(self, segment_ids: list[str]) -> dict[str, bytes]:
         """Return the verified contents of those of `segment_ids` that have a small, intact file."""
         return await self._files.run_blocking(lambda: small_segments.read_intact(self._volume, segment_ids))
 
-    async def acquire(self, replica: Replica) -> None:
+    async def acquire_replica(self, replica: Replica) -> None:
         """Turn a missing replica into a held one, from its file if that is readable again, the cache or a peer.
 
         A cached file is copied, not renamed: if its writeback has ever failed, a later fsync would still succeed.
@@ -140,7 +140,7 @@ class ReplicaStore:
             async with self._node.open_segment_file(replica.id, may_fetch=True, skip_durable=skip_durable) as source:
                 upload = replica._replace(size=source.size).get_upload()
                 async with self.create_incoming(upload) as incoming:
-                    await self.store(incoming, upload, source.read_chunks(0, source.size))
+                    await self.store_replica(incoming, upload, source.read_chunks(0, source.size))
         except InvalidRequestError:
             await self.verify_replica(replica.id)
             await self._node.cache.verify_entry(replica.id)
@@ -179,7 +179,7 @@ class ReplicaStore:
             if replica.state == ReplicaState.HELD and replica.id not in self._eviction_marks and self.has_file(replica)
         ]
 
-    async def vouch(self, segment_ids: Iterable[str]) -> list[str]:
+    async def vouch_for_replicas(self, segment_ids: Iterable[str]) -> list[str]:
         verified_ids = [item for item in self.list_held(segment_ids) if await self.verify_replica(item, from_disk=True)]
         await self._files.run_blocking(lambda: self._volume.sync_names(verified_ids))
         # R6: a marked replica is never vouched for, so two hubs that evict concurrently cannot count each other.
@@ -214,7 +214,7 @@ class ReplicaStore:
             for segment_id in segment_ids:
                 self._eviction_marks.pop(segment_id, None)
 
-    async def evict(self, segment_ids: list[str], nonce: int) -> None:
+    async def evict_replicas(self, segment_ids: list[str], nonce: int) -> None:
         """Demote replicas to the cache. The caller holds two other hubs' vouches for each, which echo `nonce`."""
         async with self._locks.hold(*segment_ids):
             # R6: this copy has counted for nothing since the mark, and two unmarked copies were verified after it.

@@ -79,7 +79,7 @@ class Scrubber:
         candidates = index.list_page(after_id, PAGE_REPLICA_COUNT)
         page = candidates[: len(next(split_by_size(candidates), []))]
         small_ids = [replica.id for replica in page if replica.size <= MAX_SMALL_SEGMENT_BYTES]
-        intact_ids = set(await self._replicas.read_small(small_ids))
+        intact_ids = set(await self._replicas.read_small_replicas(small_ids))
         faulty_ids = []
         for replica in page:
             if rate_limiter:

@@ -66,7 +66,7 @@ class Surveyor:
         # The requester is about to evict, so this hub must not go on counting it as a partner.
         replicas = self._index.get_replicas(request.ids)
         await self._index.schedule_checks(item.id for item in replicas if item.partner == principal.name or item.due)
-        return Holdings(self._get_state(), await self._replicas.vouch(request.ids), request.nonce)
+        return Holdings(self._get_state(), await self._replicas.vouch_for_replicas(request.ids), request.nonce)
 
     async def handle_acquire(self, _principal: Principal, request: AcquireReplicas) -> Empty:
         if self._replicas.is_active:
@@ -78,7 +78,7 @@ class Surveyor:
         return Empty()
 
     async def handle_read_small(self, _principal: Principal, request: ReadSmallReplicas) -> dict[str, bytes]:
-        contents = await self._replicas.read_small(request.ids)
+        contents = await self._replicas.read_small_replicas(request.ids)
         prunes = self._node.catalog.look_up(contents).prunes  # R8
         return {segment_id: content for segment_id, content in contents.items() if segment_id not in prunes}
 
@@ -95,8 +95,8 @@ class Surveyor:
             if faulty_ids:
                 holders = (await self.survey_hubs(faulty_ids, should_recheck=should_recheck)).holders
                 counts = {segment_id: len(names - {request.excluded_hub}) for segment_id, names in holders.items()}
-                scarce_ids = [segment_id for segment_id, count in counts.items() if count < request.required_count]
-                faulty_ids = list(self._node.catalog.look_up(scarce_ids).adds)
+                deficient_ids = [segment_id for segment_id, count in counts.items() if count < request.required_count]
+                faulty_ids = list(self._node.catalog.look_up(deficient_ids).adds)
         await self._index.schedule_checks(faulty_ids)
         return CheckPage(len(page.segments), len(faulty_ids), page.next_page_token, faulty_ids)
 

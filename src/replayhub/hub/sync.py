@@ -73,8 +73,8 @@ class HubSync:
             # R12: whatever an earlier process of this peer sent is either committed now or will be ignored.
             await self._node.database.wait_for_writes()
         elif not self._node.follower.is_sealed:
-            await self._catalog.merge(request.runs)
-        await self._catalog.confirm(request.summary.heads)
+            await self._catalog.merge_runs(request.runs)
+        await self._catalog.confirm_pending(request.summary.heads)
         if heads is not None:
             await self._wait_for_records(heads, request.wait_seconds)
         response = self._create_response(self.get_stored_heads(), heads, request.id_limit)

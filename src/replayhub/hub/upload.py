@@ -27,7 +27,8 @@ class UploadReceiver:
         async with self._replicas.create_incoming(upload) as incoming:
             if not self._list_peers(upload.id):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
-            await gather_all(self._replicas.store(incoming, upload, chunks), self._forward(incoming, upload))
+            local_write = self._replicas.store_replica(incoming, upload, chunks)
+            await gather_all(local_write, self._forward_segment(incoming, upload))
         # R4: both hubs have verified the hash and synced the file, its name and its row.
         await self._author.publish_add(upload, incoming.get_header())
         # P1: the add is now durable on two hubs too, so the loss of any one hub loses neither bytes nor listing.
@@ -35,10 +36,10 @@ class UploadReceiver:
 
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         async with self._replicas.create_incoming(upload) as incoming:
-            await self._replicas.store(incoming, upload, chunks)
+            await self._replicas.store_replica(incoming, upload, chunks)
         return UploadResult("stored")
 
-    async def _forward(self, incoming: IncomingSegment, upload: Upload) -> None:
+    async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
         second_copy = msgspec.structs.replace(upload, is_replica=True)
         with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
             await upload_hedged(second_copy, follow_chunks, lambda: self._list_peers(upload.id), self._node.throughput)

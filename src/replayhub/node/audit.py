@@ -108,7 +108,7 @@ class CatalogAuditor:
         async for positions in _iterate_slices(self._catalog, stream, first, last):
             bodies = self._catalog.read_intact(positions)
             unindexed = self._find_unindexed(get_kind(stream), bodies)
-            await self._catalog.restore(unindexed)
+            await self._catalog.restore_records(unindexed)
             fault_count += len(positions) - len(bodies) + len(unindexed)
         if fault_count:
             await self.repair_damaged_rows()
@@ -135,7 +135,7 @@ class CatalogAuditor:
             for response in await _fetch_records([link], dots):
                 # R9: a gap replaces an add only once this node holds the prunes that explain it.
                 accepts_gaps = covers(catalog.vector.heads, response.prune_heads)
-                await catalog.restore(
+                await catalog.restore_records(
                     {catalog.get_position(dot): body for dot, body in response.bodies if body or accepts_gaps}
                 )
 
@@ -185,7 +185,7 @@ class CatalogAuditor:
                 is_wrong = not (is_add and self._catalog.look_up([decode_add(body).id]).prunes)
             if is_wrong:
                 repairs[position] = body
-        await self._catalog.restore(repairs)
+        await self._catalog.restore_records(repairs)
         return len(repairs)
 
 

@@ -70,7 +70,7 @@ class Node(abc.ABC):
         self._tasks: dict[asyncio.Task[Any], None] = {}
 
     @abc.abstractmethod
-    def describe_obstacle(self) -> str | None:
+    def get_not_ready_reason(self) -> str | None:
         """Return why this node may not answer clients now, as the predicate of a sentence, or None if it may."""
 
     @abc.abstractmethod
@@ -123,11 +123,11 @@ class Node(abc.ABC):
 
     @property
     def is_ready(self) -> bool:
-        return self.describe_obstacle() is None
+        return self.get_not_ready_reason() is None
 
     def check_ready(self) -> None:
-        if obstacle := self.describe_obstacle():
-            raise UnavailableError(f"{self.name} {obstacle}.")
+        if reason := self.get_not_ready_reason():
+            raise UnavailableError(f"{self.name} {reason}.")
 
     async def handle_ping(self, _principal: Principal, _request: Ping) -> Empty:
         return Empty()

@@ -80,11 +80,11 @@ class CatalogFollower:
             link.heads = link.heads if heads is None else heads
             link.needs_full_vector |= heads is None
         if not self.is_sealed:
-            await self._catalog.merge(response.runs, values={f"witness/{link.name}": response.hub.disk})
+            await self._catalog.merge_runs(response.runs, values={f"witness/{link.name}": response.hub.disk})
             if response.is_complete and not link.get_sync_after(exchange_number):
                 link.completed_sync = CompletedSync(exchange_number, response.pending_heads)
         if response.summary:
-            await self._catalog.confirm(response.summary.heads)
+            await self._catalog.confirm_pending(response.summary.heads)
         link.record_success()
         return response.is_complete
 

@@ -49,7 +49,7 @@ class Deliverer:
                 scan = self._get_scan(cursor, request)
                 has_advanced = scan.examine_next(cursor)
                 batch = scan.list_ready(request.limit) if is_registered(self._node) else {}
-                deliveries = await self._hand_over(cursor, request, scan, batch)
+                deliveries = await self._deliver_batch(cursor, request, scan, batch)
                 scan.request_downloads(request.limit - len(batch))
             if deliveries or scan.is_finished or (not has_advanced and get_time() >= deadline):
                 return PullBatch(deliveries, scan.is_finished, request.batch_number + bool(deliveries))
@@ -73,7 +73,7 @@ class Deliverer:
     def _create_scan(self, cursor: Cursor, tasks: list[str] | None) -> PullScan:
         return PullScan(self._node, self._prefetcher, self._outbox.find_published, cursor, tasks)
 
-    async def _hand_over(
+    async def _deliver_batch(
         self, cursor: Cursor, request: Pull, scan: PullScan, batch: dict[str, Candidate]
     ) -> list[Delivery]:
         flags = {key: cursor.handed.contains_any(item.positions, item.add.task) for key, item in batch.items()}

@@ -75,7 +75,7 @@ class Outbox:
     async def enqueue(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         self._node.catalog.check_not_pruned(upload.id)
         await self._node.cache.make_room(0, extra_disk_bytes=upload.size)
-        await self._wait_for_room(upload.size)
+        await self._wait_for_space(upload.size)
         time = self._node.environment.get_wall_time()
         sql = "INSERT OR REPLACE INTO publications VALUES (unhex(?), ?, 'queued', ?)"
         try:
@@ -99,15 +99,15 @@ class Outbox:
             finally:
                 self.arrivals.pop(incoming, None)
 
-    async def _wait_for_room(self, size: int) -> None:
+    async def _wait_for_space(self, size: int) -> None:
         if size > self._capacity_bytes:
             raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self._capacity_bytes} bytes.")
 
-        def has_room() -> bool:
+        def has_space() -> bool:
             needed_bytes = self.used_bytes + self._files.incoming_bytes + size
             return needed_bytes <= self._capacity_bytes and len(self.entries) < MAX_ENTRY_COUNT
 
-        if not await self.changed.wait_until(has_room, FULL_WAIT_SECONDS):
+        if not await self.changed.wait_until(has_space, FULL_WAIT_SECONDS):
             raise OutboxFullError(
                 f"The outbox of {self._node.name} holds {len(self.entries)} unsaved segments with {self.used_bytes} of "
                 f"{self._capacity_bytes} bytes. Check 'replayhub status' for unreachable hubs, or raise outbox_size."

@@ -55,7 +55,7 @@ class PullScan:
             positions = _take_from_each_stream(self._unexamined, WINDOW_SIZE)
         if not positions:
             return False
-        candidates, skipped = self._classify(cursor, positions)
+        candidates, skipped = self._classify_positions(cursor, positions)
         self.skipped |= skipped
         self._unexamined -= skipped
         for segment_id, candidate in candidates.items():
@@ -70,7 +70,7 @@ class PullScan:
         self._window = dict(queue.drain())
         return True
 
-    def _classify(self, cursor: Cursor, positions: BitMap64) -> tuple[dict[str, Candidate], BitMap64]:
+    def _classify_positions(self, cursor: Cursor, positions: BitMap64) -> tuple[dict[str, Candidate], BitMap64]:
         """Return the segments at `positions` that the agent must be handed, and the remaining positions."""
         adds = self._node.catalog.read_adds(list(positions))
         selected = {position: add for position, add in adds.items() if self.tasks is None or add.task in self.tasks}
@@ -119,7 +119,7 @@ class PullScan:
     def count_pending(self, cursor: Cursor) -> int:
         window_positions = BitMap64([candidate.positions[0] for candidate in self._window.values()])
         positions = self._unexamined | self._deferred | window_positions
-        candidates, _ = self._classify(cursor, positions[:EXACT_PENDING_COUNT])
+        candidates, _ = self._classify_positions(cursor, positions[:EXACT_PENDING_COUNT])
         return len(candidates) + max(0, len(positions) - EXACT_PENDING_COUNT)
 
 

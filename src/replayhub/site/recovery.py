@@ -38,7 +38,7 @@ class SiteRecovery:
             lambda: node.disk.is_recovering or (self._mirror.has_caught_up and not is_registered(node))
         )
         if node.disk.is_recovering:
-            await self._recover()
+            await self._recover_site()
         elif self._catalog.settings.get(SiteRegistration, node.name):
             await node.disk.begin_recovery("it was registered with another disk")
         else:
@@ -55,7 +55,7 @@ class SiteRecovery:
         completed = link.get_sync_after(self._exchange_counts.get(link, 0))  # A recovering hub answers no site.
         return completed is not None and covers(self._catalog.vector.heads, completed.pending_heads)
 
-    async def _recover(self) -> None:
+    async def _recover_site(self) -> None:
         generation, links = self._node.disk.generation, list(self._links)
         self._exchange_counts = {link: link.exchange_count for link in links}
         await self._links.changed.wait_until(lambda: len(self.list_awaited_hubs()) <= 1 or links != list(self._links))

@@ -23,18 +23,19 @@ class Reporter:
         self._get_status = get_status
         self._last_time = -math.inf
         self._last_commit_count = 0
-        self._last_parties: object = None
+        self._last_participants: object = None
 
     async def report_if_due(self) -> None:
         node = self._node
         links = node.links.list_reachable()
         # A new session may have loaded a smaller cursor, and a hub that returns may have lost its report.
-        parties = [cursor.session and cursor.session.id for cursor in self._cursors.by_agent.values()], links
+        participants = [cursor.session and cursor.session.id for cursor in self._cursors.by_agent.values()], links
         is_busy = node.database.commit_count != self._last_commit_count
         is_due = get_time() - self._last_time >= (BUSY_INTERVAL_SECONDS if is_busy else IDLE_INTERVAL_SECONDS)
-        if not node.is_ready or not (is_due or parties != self._last_parties):
+        if not node.is_ready or not (is_due or participants != self._last_participants):
             return
-        self._last_time, self._last_commit_count, self._last_parties = get_time(), node.database.commit_count, parties
+        self._last_time, self._last_commit_count = get_time(), node.database.commit_count
+        self._last_participants = participants
         cursors = {name: export_dot_set(node.catalog, item.committed) for name, item in self._cursors.by_agent.items()}
         report = SiteReport(self._get_status(), cursors, node.disk.recovery_count, node.disk.get_version())
         for hub_name, previous_disk in (await call_each(links, StoreSiteReport(report))).items():

@@ -124,7 +124,7 @@ class Site(Node):
             raise AuthenticationError(f"{self.name} does not know the token. Use the agent.toml of this site.")
         return Principal("agent", self.name)
 
-    def describe_obstacle(self) -> str | None:
+    def get_not_ready_reason(self) -> str | None:
         if self.disk.is_recovering:
             awaited_names = ", ".join(self.recovery.list_awaited_hubs()) or "none"
             return f"is recovering, and must catch up with all hubs but one. Outstanding: {awaited_names}"

@@ -52,8 +52,8 @@ class Uploader:
 
     def describe_delay(self, entry: OutboxEntry) -> str:
         """Return why an entry that the schemas allow is not saved yet."""
-        if obstacle := self._node.describe_obstacle():
-            return f"The site {obstacle}."
+        if reason := self._node.get_not_ready_reason():
+            return f"The site {reason}."
         if not self._list_hubs(entry.upload.id):
             return " ".join(["No hub can save it.", *map(_describe_unusable_hub, self._node.links)])
         state = "Uploading." if entry.upload.id in self._start_times else "Waiting for an upload slot."
@@ -88,7 +88,7 @@ class Uploader:
             await self._outbox.complete_entry(upload.id, "pruned")
         except ReplayHubError as error:
             if upload.id in self._outbox.entries and upload.id not in self._egress.held_ids:
-                await self._postpone(upload, error)
+                await self._schedule_retry(upload, error)
         finally:
             self._active_ids.remove(upload.id)
 
@@ -133,7 +133,7 @@ class Uploader:
         finally:
             del self._start_times[upload.id]
 
-    async def _postpone(self, upload: Upload, error: ReplayHubError) -> None:
+    async def _schedule_retry(self, upload: Upload, error: ReplayHubError) -> None:
         logger.warning("Segment %s is not saved yet, and will be retried: %s", upload.id, error)
         await self._outbox.quarantine_if_damaged(upload.id)
         if entry := self._outbox.entries.pop(upload.id, None):

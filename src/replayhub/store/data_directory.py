@@ -106,7 +106,7 @@ class DataDirectory:
         os.fsync(self._marker.fileno())
         self._marker_sync_time = -math.inf
 
-    def set_database_aside(self) -> Path:
+    def quarantine_database(self) -> Path:
         """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
         self.mark_stale()
         for suffix in ("-wal", "-shm", ""):

@@ -108,7 +108,7 @@ class Application:
         exchange = Exchange(scope, protocol)
         try:
             self._identify_connection(exchange)
-            await self._dispatch(exchange)
+            await self._dispatch_request(exchange)
         except ReplayHubError as error:
             exchange.send_error(error)
         except Exception:
@@ -127,7 +127,7 @@ class Application:
                 client_name = self._service.authenticate(exchange.get_token()).name
             self.connections.record_request(address, client_name)
 
-    async def _dispatch(self, exchange: Exchange) -> None:
+    async def _dispatch_request(self, exchange: Exchange) -> None:
         method, path = exchange.scope.method, exchange.scope.path
         if method == "POST" and (request_type := self._request_types.get(path)):
             exchange.route = path.rpartition("/")[2]

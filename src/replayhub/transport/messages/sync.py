@@ -24,7 +24,7 @@ class HubState(msgspec.Struct, frozen=True):
     name: str
     disk: DiskVersion
     is_ready: bool
-    is_accepting: bool  # It has room for replicas, and is not leaving.
+    is_accepting: bool  # It has space for replicas, and is not leaving.
     has_peer: bool
     is_drained: bool = False  # R13: it holds no replica, and two remaining members hold all its records.
 
