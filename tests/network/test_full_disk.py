@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import functools
+import itertools
 import os
 import subprocess
 import sys
@@ -15,7 +16,7 @@ from replayhub.errors import StorageFullError
 from replayhub.transport.messages.admin import PruneSegments
 from tests.harness import create_segment, get_sorted_ids, publish_saved, pull_segments, upload_segment, wait_until
 
-MOUNT_SCRIPT = 'mount -t tmpfs -o size=200m tmpfs "$0" && echo mounted && exec cat'
+MOUNT_SCRIPT = 'mount -t tmpfs -o size=200m,nr_inodes=2k tmpfs "$0" && echo mounted && exec cat'
 
 
 def restart_in_namespace(node, namespace_process_id, *options):
@@ -98,6 +99,24 @@ def test_hub_filled_by_uploads_restarts_lists_and_prunes(start_network, rebuild_
     hub.channel.call(PruneSegments(segment_ids[:2], "recalled"))
     wait_until(lambda: not any(map(hub.find_segment_files, segment_ids[:2])))
     assert upload_segment(channel, segment) == "saved"
+
+
+def test_start_releases_the_reserve_before_it_creates_a_directory(start_network, rebuild_on_small_disk):
+    """A full XFS refuses every `mkdir`. A tmpfs does so only without a free inode."""
+    network = start_network(2, 1)
+    hub = network.hubs[0]
+    restart_hub = rebuild_on_small_disk(hub)
+    segment_ids = publish_saved(network.open_agent("producer"))
+    hub.kill()
+    (hub.data_path / "cache/tmp").rmdir()
+    fill_disk(hub.data_path / "filler")
+    with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+        for index in itertools.count():
+            (hub.data_path / f"filler-{index}").touch()
+
+    restart_hub()
+
+    network.wait_until_listed(segment_ids)
 
 
 def test_full_site_refuses_publications_and_skips_no_delivery(start_network, rebuild_on_small_disk):

@@ -195,9 +195,9 @@ class _NodeProcess:
     def _open_environment(self) -> Iterator[Environment]:
         data = self._data
         data.check_locked()
+        data.allocate_reserve()  # On a full disk this releases it, and the volumes need that space for directories.
         durable_volume = DiskVolume(data.path / "segments", is_durable=True)
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
-        data.allocate_reserve()
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         database = Database(data.database_path, run_in_thread, data.record_commit, data.release_reserve)
         with contextlib.closing(database):

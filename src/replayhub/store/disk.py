@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import fcntl
 import io
 import mmap
 import os
@@ -42,10 +41,12 @@ def sync_path(path: str | Path) -> None:
 
 def open_direct(path: str | Path, flags: int) -> int:
     """Open a file with O_DIRECT. Offsets, lengths and buffers must then be page-aligned."""
-    descriptor = os.open(path, flags)
-    with contextlib.suppress(OSError):  # Some file systems have only buffered I/O, such as tmpfs before Linux 6.6.
-        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
-    return descriptor
+    try:
+        return os.open(path, flags | os.O_DIRECT)  # With `fcntl`, overlayfs can accept the flag and fail all I/O.
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    return os.open(path, flags)  # Some file systems have only buffered I/O, such as tmpfs before Linux 6.6.
 
 
 class DiskFile:

@@ -1,0 +1,28 @@
+import subprocess
+import sys
+
+import pytest
+
+MOUNT_SCRIPT = """
+mount -t ramfs ramfs "$0" && cd "$0" && mkdir lower upper work merged &&
+mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged && cd - && exec "$@"
+"""
+WRITE_AND_READ = """
+import pathlib, sys
+from replayhub.store.blocks import allocate_block
+from replayhub.store.disk import DiskVolume
+
+file, block = DiskVolume(pathlib.Path(sys.argv[1]), is_durable=True).create_temporary_file(), allocate_block()
+block[:5] = b"first"
+file.write(0, block)
+assert file.duplicate().read(0, 5) == b"first"
+"""
+
+
+def test_volume_works_on_an_overlay_without_direct_io(tmp_path):
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", MOUNT_SCRIPT, tmp_path]
+    command += [sys.executable, "-c", WRITE_AND_READ, tmp_path / "merged/segments"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    if not result.stdout:  # `cd -` prints the directory.
+        pytest.skip("Unprivileged overlay mounts are not available.")
+    assert result.returncode == 0, result.stderr
