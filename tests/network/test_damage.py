@@ -69,7 +69,8 @@ def test_damaged_cache_files_do_not_reach_an_agent(start_network, is_remote):
     assert compute_sorted_hashes(network.open_agent("learner", kit=kit).pull()) == sorted(segment_ids)
 
 
-def test_bit_that_flips_on_the_site_disk_after_verification_does_not_reach_an_agent(start_network):
+@pytest.mark.parametrize("is_loaded_again", [False, True])
+def test_bit_that_flips_on_the_site_disk_after_verification_does_not_reach_an_agent(start_network, is_loaded_again):
     network = start_network(2, 1)
     segment_ids = publish_saved(network.open_agent("producer"), size_bytes=500_000)
     pull_segments(network.open_agent("first", kit=network.create_remote_kit()), 1)
@@ -80,6 +81,8 @@ def test_bit_that_flips_on_the_site_disk_after_verification_does_not_reach_an_ag
             mapping[-1] ^= 1
         os.fsync(file.fileno())
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        if is_loaded_again:
+            file.read()  # As a virus scanner or another agent would.
     if subprocess.check_output(["stat", "--file-system", "--format=%T", network.directory]) == b"tmpfs\n":
         pytest.skip("A tmpfs has no disk behind its page cache.")
 

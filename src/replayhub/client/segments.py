@@ -22,7 +22,6 @@ MIN_MAPPED_BYTES = 256 * 1024  # Smaller files are read: that is as fast, and th
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
 _libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long)
-_libc.mincore.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)
 _libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 
 
@@ -78,21 +77,15 @@ def download_segment(channel: BlockingChannel, segment_id: str, timeout_seconds:
 
 
 def _open_local_file(file: io.FileIO, status: os.stat_result, *, is_read_back: bool) -> tuple[memoryview, bool]:
-    """Return the bytes of `file`, and whether the site has verified them where they now are (R7)."""
+    """Return the bytes of `file`, and whether the site has verified them on its disk (R7)."""
     if status.st_size < MIN_MAPPED_BYTES:
         return memoryview(file.readall()), False
     data = _map_file(file, status.st_size)
     if is_read_back:
         # A page fault on the header of an evicted file would read megabytes around it.
         os.posix_fadvise(file.fileno(), 0, mmap.PAGESIZE, os.POSIX_FADV_WILLNEED)
-        return data, True
-    # Unless the caller owns the file, Linux reports every page as cached.
-    return data, status.st_uid == os.geteuid() and _is_in_page_cache(data)
-
-
-def _is_in_page_cache(mapping: memoryview) -> bool:
-    page_flags = ctypes.create_string_buffer(-(-len(mapping) // mmap.PAGESIZE))
-    return _libc.mincore(mapping.obj, len(mapping), page_flags) == 0 and 0 not in page_flags.raw
+    # Until then, not even a page in memory is trusted: it may have been evicted, and loaded again by another process.
+    return data, is_read_back
 
 
 def _map_file(file: io.FileIO, size: int) -> memoryview:
