@@ -8,10 +8,10 @@ import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from pyroaring import BitMap64
 
 from replayhub import InvalidCheckpointError
 from replayhub.catalog import rows
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.database import Database
 from replayhub.catalog.dot_sets import MAX_PORTABLE_BYTES, DotSet, export_dot_set, import_dot_set
 from replayhub.catalog.view import CatalogView

@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
 import msgspec
-from pyroaring import BitMap64
 
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Kind, SequenceNumber, StreamId, get_kind
 from replayhub.catalog.view import CatalogView
 from replayhub.errors import InvalidCheckpointError

@@ -6,9 +6,9 @@ from collections.abc import AsyncIterator, Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
-from pyroaring import BitMap64
 
 from replayhub.catalog import rows
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.database import Database, Reader
 from replayhub.catalog.records import Add, Dot, Kind, Prune, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import Setting, Settings

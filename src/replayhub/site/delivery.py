@@ -3,8 +3,7 @@
 import asyncio
 from dataclasses import replace
 
-from pyroaring import BitMap64
-
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError

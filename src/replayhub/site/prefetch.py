@@ -6,8 +6,7 @@ import logging
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from pyroaring import BitMap64
-
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add
 from replayhub.concurrency import Signal, get_time
 from replayhub.errors import ReplayHubError, UnavailableError

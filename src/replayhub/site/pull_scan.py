@@ -4,8 +4,7 @@ import itertools
 from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from pyroaring import BitMap64
-
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add
 from replayhub.catalog.rows import create_position, split_position
 from replayhub.node.base import Node

@@ -8,8 +8,7 @@ from collections.abc import Sequence
 from random import Random
 from typing import NamedTuple
 
-from pyroaring import BitMap64
-
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Add
 from replayhub.concurrency import get_time
