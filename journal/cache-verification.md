@@ -15,3 +15,6 @@ evict idle pages after 30 s, a slow site's agent read 10 GB in each pull, and p9
 **Cost.** The site reads as many bytes as it writes. The check is also weaker in one case: a block that was read back
 intact, and that changes on the disk within the next hour without any error, now reaches the agent. That was already so
 for a block that changed after the hand-over, because the kernel may drop a mapped page and read it again at any time.
+
+**Wrong guess.** Before the read-back, an agent under the site's user ID trusted pages that `mincore` found in memory.
+They may have been evicted and loaded again ([storage-assumptions.md](storage-assumptions.md)), so now it hashes them too.
