@@ -1,0 +1,50 @@
+"""Data that any release stored opens, whole, in this version."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+
+from replayhub import SchemaMismatchError
+from replayhub.store.data_directory import initialize_data_directory
+from tests.harness import compute_sorted_hashes, create_arrays, pull_segments
+
+FIXTURE_NAMES = ["version-1"]
+
+
+def install_fixture(network, content_directory, network_id):
+    """Give new nodes the stored data as their own disk, so that no recovery can replace what they fail to read."""
+    for node in network.nodes.values():
+        node.restore_data(content_directory / node.name)
+        initialize_data_directory(node.data_path)
+        identity_path = node.directory / "node.json"
+        identity_path.write_text(json.dumps(json.loads(identity_path.read_text()) | {"network_id": network_id}))
+
+
+@pytest.mark.parametrize("name", FIXTURE_NAMES)
+def test_stored_data_opens(create_network, tmp_path, name):
+    shutil.unpack_archive(Path(__file__).with_name(f"{name}.zip"), tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    ids, checkpoint = expected["ids"], expected["checkpoint"]
+    network = create_network(2, 1)
+    install_fixture(network, tmp_path, checkpoint["network"])
+    network.start_nodes()
+
+    live_ids = sorted(set(ids.values()) - {ids["pruned"]})
+    network.wait_until_listed(live_ids)
+    network.wait_until_verified()
+    assert compute_sorted_hashes(pull_segments(network.open_agent("newcomer"), len(live_ids))) == live_ids
+
+    producer, learner = network.open_agent("producer"), network.open_agent("learner")
+    assert not list(producer.pull())
+    with pytest.raises(SchemaMismatchError):
+        producer.publish({"scan": create_arrays()}, "liver")
+    assert [(entry.id, entry.reason) for entry in learner.list_pruned()] == [(ids["pruned"], "recalled")]
+
+    redelivery_flags = {ids["uncommitted"]: True, ids["unseen"]: False, ids["queued"]: False}
+    assert {segment.id: segment.redelivered for segment in learner.pull()} == redelivery_flags
+    learner.load_state_dict(checkpoint)
+    redelivery_flags = dict.fromkeys([*redelivery_flags, ids["committed"]], True)
+    assert {segment.id: segment.redelivered for segment in learner.pull()} == redelivery_flags
+    assert not list(network.directory.glob("*/data/damaged.db"))
