@@ -89,6 +89,10 @@ class Garage(Store):
         key_id = f"GK{blake3(self.secret.encode()).hexdigest(12)}"
         return GarageClient(f"http://{self._get_address(index)}", key_id=key_id, secret_key=self.secret)
 
+    def create_site_clients(self, site_index: int) -> list[GarageClient]:
+        """Return a client of each node, beginning with the site's nearest."""
+        return [self.create_client((site_index + offset) % PEER_COUNT) for offset in range(PEER_COUNT)]
+
     def _get_address(self, index: int, port_offset: int = 0) -> str:
         return f"{socket.gethostbyname(self.hosts[index])}:{self.base_port + port_offset + index}"
 

@@ -24,13 +24,16 @@ class NodeFailure:
     """A mixin. After a third of the timed rounds, the node nearest to a saving agent is killed, and does not return.
 
     The agent reports the start of that save to the node's host, in a datagram that holds the run's ID.
+    The first node is exempt in every system, because it has SeaweedFS's master.
     """
 
     def __init__(self, plan: Plan) -> None:
         super().__init__(plan)
         timed_rounds = [entry for entry in plan.rounds if entry.end_time >= plan.workload.warmup_seconds]
-        self._round = timed_rounds[len(timed_rounds) // 3]
-        self._node = plan.get_nearest_hub(next(site for site in plan.sites if site.name == self._round.site))
+        nearest_nodes = {site.name: plan.get_nearest_hub(site) for site in plan.sites}
+        candidates = timed_rounds[len(timed_rounds) // 3 :]
+        self._round = next(entry for entry in candidates if nearest_nodes[entry.site] != plan.hubs[0])
+        self._node = nearest_nodes[self._round.site]
 
     @contextlib.contextmanager
     def run_nodes(self, host: str, plan_directory: Path, data_directory: Path) -> Iterator[Records]:

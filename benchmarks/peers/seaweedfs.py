@@ -8,7 +8,7 @@ from benchmarks.peers.http_client import HttpClient
 from benchmarks.peers.store import PEER_COUNT, Store, retry_call
 
 GRPC_PORT_OFFSET = 100
-READY_KEY = "ready"
+FILER_PORT_OFFSET = 1 + PEER_COUNT
 
 
 class VolumeClient(HttpClient):
@@ -28,24 +28,36 @@ class FilerClient(HttpClient):
 
     def list_keys(self) -> list[str]:
         listing = json.loads(self.send_request("GET", f"{self.base_url}?limit=100000"))
-        return [key for entry in listing["Entries"] or [] if (key := entry["FullPath"].rpartition("/")[2]) != READY_KEY]
+        return [entry["FullPath"].rpartition("/")[2] for entry in listing["Entries"] or []]
+
+
+def create_filer_client(host: str, port: int) -> FilerClient:
+    return FilerClient(f"http://{host}:{port}/segments/")
 
 
 class SeaweedVolumes(Store):
     def start_nodes(self) -> HttpClient:
-        master_options = ["-peers=none", "-defaultReplication=001", "-telemetry=false"]
-        self.start_server("master", self.base_port, f"-mdir={self.directory}", *master_options)
-        for index in range(1, PEER_COUNT + 1):
-            (directory := self.directory / str(index)).mkdir()
+        if self.local_host == self.hosts[0]:
+            master_options = ["-peers=none", "-defaultReplication=001", "-telemetry=false"]
+            self.start_server("master", self.base_port, f"-mdir={self.directory}", *master_options)
+        for index, directory in self.create_node_directories().items():
             options = ["-max=30", "-concurrentUploadLimitMB=0", "-concurrentDownloadLimitMB=0"]
-            self.start_server("volume", self.base_port + index, f"-dir={directory}", self.master_option, *options)
-        client = VolumeClient(f"http://127.0.0.1:{self.base_port}/")
-        retry_call(lambda: self._create_volumes(client))
+            self.start_server("volume", self.base_port + 1 + index, f"-dir={directory}", self.master_option, *options)
+        client = VolumeClient(f"http://{self.hosts[0]}:{self.base_port}/")
+        if self.local_host == self.hosts[0]:
+            retry_call(lambda: self._create_volumes(client))
         return client
 
     @property
     def master_option(self) -> str:
-        return f"-master=127.0.0.1:{self.base_port}.{self.base_port + GRPC_PORT_OFFSET}"
+        return f"-master={self.hosts[0]}:{self.base_port}.{self.base_port + GRPC_PORT_OFFSET}"
+
+    def start_filer(self, port: int, directory: Path, *, is_first: bool = True) -> FilerClient:
+        paths = [f"-defaultStoreDir={directory}", f"-localSocket={directory}/filer.sock"]
+        self.start_server("filer", port, self.master_option, *paths)
+        client = create_filer_client(self.local_host, port)
+        retry_call(lambda: client.send_request("POST", client.base_url) if is_first else client.list_keys())
+        return client
 
     def start_server(self, role: str, port: int, *options: str) -> None:
         ports = [f"-port={port}", f"-port.grpc={port + GRPC_PORT_OFFSET}"]
@@ -62,43 +74,28 @@ class SeaweedFiler(SeaweedVolumes):
 
     def start_nodes(self) -> FilerClient:
         super().start_nodes()
-        port = self.base_port + PEER_COUNT + 1
-        paths = [f"-defaultStoreDir={self.directory}", f"-localSocket={self.directory}/filer.sock"]
-        self.start_server("filer", port, self.master_option, "-defaultReplicaPlacement=001", *paths)
-        client = FilerClient(f"http://127.0.0.1:{port}/segments/")
-        retry_call(lambda: client.send_request("POST", client.base_url))
-        return client
+        return self.start_filer(self.base_port + FILER_PORT_OFFSET, self.directory)
 
 
 class SeaweedCluster(SeaweedVolumes):
-    """Survives the loss of a node. Each is a data center with a Raft master, a volume server and a filer."""
+    """Each site has a filer, which sends chunks to all volume servers and replicates names asynchronously.
 
-    chunk_megabytes = 4
+    The first node has the only master. With three masters, the loss of the leader stopped saves for 20 s.
+    """
 
     def start_nodes(self) -> FilerClient:
-        directories = self.create_node_directories()
-        for index, directory in directories.items():
-            port, location = self.base_port + index, f"-dataCenter=dc-{index}"
-            options = [f"-peers={self._masters}", "-electionTimeout=1s", "-defaultReplication=100", "-telemetry=false"]
-            self.start_server("master", port, f"-mdir={directory}", *options)
-            options = [f"-master={self._masters}", location]
-            self.start_server("volume", port + PEER_COUNT, f"-dir={directory}", "-max=100", *options)
-            self.start_filer(port + 2 * PEER_COUNT, directory, location)
-        if 0 in directories:
-            retry_call(lambda: self._create_volumes(HttpClient(f"http://{self.local_host}:{self.base_port}/")))
-        for client in map(self.create_client, directories):
-            retry_call(lambda client=client: client.prepare_upload(READY_KEY, b"ready")())
+        super().start_nodes()
+        for index, host in enumerate(self.site_hosts):
+            if host == self.local_host:
+                if index:  # Filers that start concurrently can miss each other, and then never exchange names.
+                    retry_call(self.create_client(index - 1).list_keys)
+                (directory := self.directory / f"filer-{index}").mkdir()
+                self.start_filer(self.base_port + FILER_PORT_OFFSET + index, directory, is_first=index == 0)
         return self.create_client(0)
 
-    def start_filer(self, port: int, directory: Path, *options: str) -> None:
-        paths = [f"-defaultStoreDir={directory}", f"-localSocket={directory}/filer.sock"]
-        options += (f"-master={self._masters}", f"-maxMB={self.chunk_megabytes}")
-        self.start_server("filer", port, *paths, *options)
-
     def create_client(self, index: int) -> FilerClient:
-        return FilerClient(f"http://{self.hosts[index]}:{self.base_port + 2 * PEER_COUNT + index}/segments/")
+        return create_filer_client(self.site_hosts[index], self.base_port + FILER_PORT_OFFSET + index)
 
-    @property
-    def _masters(self) -> str:
-        addresses = enumerate(self.hosts, self.base_port)
-        return ",".join(f"{host}:{port}.{port + GRPC_PORT_OFFSET}" for port, host in addresses)
+    def create_site_clients(self, site_index: int) -> list[FilerClient]:
+        """One suffices, because the filer fails over between volume servers."""
+        return [self.create_client(site_index)]

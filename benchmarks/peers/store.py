@@ -70,6 +70,7 @@ class Store:
     base_port: int
     stack: contextlib.ExitStack
     hosts: tuple[str, ...] = (LOOPBACK_HOST,) * PEER_COUNT  # By node index.
+    site_hosts: tuple[str, ...] = (LOOPBACK_HOST,) * PEER_COUNT
     local_host: str = LOOPBACK_HOST
     secret: str = field(default_factory=secrets.token_hex)  # Every host derives the same credentials from it.
     process_ids: list[int] = field(default_factory=list)

@@ -169,15 +169,20 @@ class PeerSystem:
         run_mirror(self._open_bucket(site, data_directory), data_directory / site)
 
     def _create_store(self, host: str, data_directory: Path) -> Garage | SeaweedCluster:
-        hosts, secret = tuple(hub.host for hub in self._plan.hubs), (data_directory / SECRET_FILE_NAME).read_text()
-        return self.store_type(data_directory, self._plan.hubs[0].port, contextlib.ExitStack(), hosts, host, secret)
+        return self.store_type(
+            directory=data_directory,
+            base_port=self._plan.hubs[0].port,
+            stack=contextlib.ExitStack(),
+            hosts=tuple(hub.host for hub in self._plan.hubs),
+            site_hosts=tuple(site.host for site in self._plan.sites),
+            local_host=host,
+            secret=(data_directory / SECRET_FILE_NAME).read_text(),
+        )
 
     def _open_bucket(self, site_name: str, data_directory: Path) -> Bucket:
-        """Wait until every node answers, so that a run begins at the site's nearest node."""
-        site = next(site for site in self._plan.sites if site.name == site_name)
-        store = self._create_store(site.host, data_directory)
-        nearest_index = self._plan.hubs.index(self._plan.get_nearest_hub(site))
-        clients = [store.create_client((nearest_index + offset) % PEER_COUNT) for offset in range(PEER_COUNT)]
+        """Wait until every node answers, so that no run begins with a failover."""
+        site_index = [site.name for site in self._plan.sites].index(site_name)
+        clients = self._create_store(self._plan.sites[site_index].host, data_directory).create_site_clients(site_index)
         for client in clients:
             retry_call(client.list_keys)
         return Bucket(clients)
