@@ -1,17 +1,12 @@
-"""Admission pools and the chunk scheduler (R18), in simulated time."""
+"""Admission pools (R18), in simulated time."""
 
 import asyncio
 import functools
 import random
-from collections import Counter
-
-import pytest
 
 from replayhub.concurrency import cancel_tasks
 from replayhub.errors import OverloadedError
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.chunk_scheduler import MAX_PAUSED_FRACTION, ChunkScheduler
-from replayhub.transport.service import SegmentSource
 from tests.simulation.loop import SimulatedLoop
 
 
@@ -80,53 +75,3 @@ async def test_cancellations_neither_leak_nor_exceed_slots():
             task.cancel()
     await cancel_tasks(tasks)
     assert pool.active_count == 0
-
-
-class Downloads:
-    """Endless downloads through one scheduler. `write_seconds` is how long each blocks after a chunk."""
-
-    def __init__(self, clients_and_write_seconds, is_congested=True):
-        self.scheduler = ChunkScheduler(lambda: is_congested)
-        self.chunk_counts = Counter()
-        work = [self.scheduler.grant_turns(), *(self._download(*item) for item in clients_and_write_seconds)]
-        self.tasks = list(map(asyncio.create_task, work))
-
-    async def _download(self, client, write_seconds):
-        async def read_chunks(start, stop):
-            for _ in range(start, stop):
-                yield b"x"
-
-        source = self.scheduler.schedule_download(client, SegmentSource(10**9, read_chunks))
-        async for _ in source.read_chunks(0, source.size):
-            self.chunk_counts[client] += 1
-            await asyncio.sleep(write_seconds)
-
-
-@run_simulated
-async def test_clients_share_turns_equally_despite_stalled_cancelled_and_parallel_downloads():
-    clients = [f"site-{index}" for index in range(20)]
-    downloads = Downloads([("stalled", 1000), *[(clients[0], 0)] * 7, *((client, 0) for client in clients)])
-    for iteration in range(1000):
-        await asyncio.sleep(0)
-        if iteration == 100:
-            downloads.tasks[2].cancel()
-    assert [downloads.chunk_counts[client] for client in clients] == pytest.approx([200] * 20, abs=3)
-
-
-@pytest.mark.parametrize(("is_congested", "expected_count"), [(True, 0), (False, 50)])
-@run_simulated
-async def test_upload_pauses_downloads_only_during_congestion(is_congested, expected_count):
-    downloads = Downloads([("site", 0.01)], is_congested)
-    with downloads.scheduler.prioritize_upload():
-        await asyncio.sleep(0.495)
-    assert downloads.chunk_counts["site"] == expected_count
-    await asyncio.sleep(0.009)
-    assert downloads.chunk_counts["site"] == expected_count + 1
-
-
-@run_simulated
-async def test_endless_upload_does_not_starve_downloads():
-    downloads = Downloads([("site", 0.01)])
-    with downloads.scheduler.prioritize_upload():
-        await asyncio.sleep(100)
-    assert downloads.chunk_counts["site"] == pytest.approx(10_000 * (1 - MAX_PAUSED_FRACTION), rel=0.02)

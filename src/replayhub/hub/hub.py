@@ -16,7 +16,9 @@ from replayhub.hub import audit_log, membership, retention
 from replayhub.hub.access import AccessRequests
 from replayhub.hub.authentication import Authenticator
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
+from replayhub.hub.download_rate import DownloadRateController
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import UNCHECKED_PARTNER, ReplicaState
@@ -40,8 +42,6 @@ from replayhub.transport.chunk_scheduler import ChunkScheduler
 from replayhub.transport.messages import access, admin, replication, safety, status, sync
 from replayhub.transport.messages.base import Request, Upload, UploadResult
 from replayhub.transport.service import Principal, Route, SegmentSource
-
-CONGESTED_DOWNLOAD_COUNT = 32  # More than the prefetching of a hub's own sites keeps in progress.
 
 HUBS: tuple[Role, ...] = ("hub",)
 SITES: tuple[Role, ...] = ("site",)
@@ -91,7 +91,9 @@ class Hub(Node):
         self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)
         self.peer_download_pool = create_pool("transfers to hubs", slot_count=32, client_slot_count=16)
         self.download_pool = create_pool("downloads", slot_count=48, client_slot_count=8, has_client_reservations=True)
-        self.scheduler = ChunkScheduler(lambda: self.download_pool.active_count >= CONGESTED_DOWNLOAD_COUNT)
+        self.fill_pool = create_pool("cache fills", slot_count=8, client_slot_count=8)
+        self.cache_filler = CacheFiller(self, self.fill_pool)
+        self.scheduler = ChunkScheduler(lambda: self.download_pool.active_count)
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
@@ -138,6 +140,7 @@ class Hub(Node):
             self.links.run_for_each(self.sync.maintain_link),
             self.readiness.complete_startup(),
             self.scheduler.grant_turns(),
+            repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
             repeat_forever(self.readiness.complete_recovery),
             repeat_forever(self.replicas.delete_pruned),
             repeat_forever(self.scrubber.advance_pass),
@@ -204,8 +207,11 @@ class Hub(Node):
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
         opening = self.open_segment_file(segment_id, may_fetch=not is_peer, may_relay=principal.role == "site")
-        async with pool.admit(principal.name), self.verify_on_disk_error(segment_id), opening as source:
-            yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
+        async with pool.admit(principal.name), self.verify_on_disk_error(segment_id):
+            if not is_peer:
+                await self.cache_filler.start_fill(principal.name, segment_id)
+            async with opening as source:
+                yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
 
     async def verify_durable_file(self, segment_id: str) -> None:
         await self.replicas.verify_replica(segment_id)

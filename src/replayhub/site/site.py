@@ -13,6 +13,7 @@ from replayhub.errors import AuthenticationError
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
+from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
 from replayhub.node.throughput import OutputMeter
 from replayhub.site import prefetch, reporter
@@ -136,8 +137,10 @@ class Site(Node):
     def get_cache_capacity(self) -> int:
         return self.options.cache_bytes
 
-    def list_sources(self, _segment_id: str, /) -> list[HubLink]:
-        return self.mirror.rank_hubs()
+    def list_sources(self, segment_id: str, /) -> list[HubLink]:
+        """After the best hub come the segment's homes. They need no relay, and share a busy hub's load evenly."""
+        hubs, homes = self.mirror.rank_hubs(), Placement.from_settings(self.catalog.settings).select_homes(segment_id)
+        return hubs[:1] + sorted(hubs[1:], key=lambda link: link.name not in homes)
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")

@@ -1,46 +1,60 @@
-"""Shares a hub's event loop and link between downloads, and keeps downloads from delaying other work (R18)."""
+"""Shares a hub's link and event loop between downloads, and keeps downloads from delaying other work (R18)."""
 
 import asyncio
 import contextlib
+import heapq
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from replayhub.concurrency import Signal, get_time
+from replayhub.store.files import READ_CHUNK_BYTES
 from replayhub.store.volume import Chunk
 from replayhub.transport.service import SegmentSource
 
-CHUNKS_PER_ITERATION = 4
-MAX_PAUSED_FRACTION = 0.2
-MAX_PAUSE_SECONDS = 1.0
+CONGESTED_DOWNLOAD_COUNT = 32  # More than the prefetching of a hub's own sites keeps in progress.
+COMPETING_DOWNLOAD_COUNT = 4  # Against fewer, TCP alone leaves an upload a large share.
+RECENT_START_SECONDS = 1.0
+INITIAL_BYTES_PER_SECOND = 25e6
+MAX_BURST_SECONDS = 0.01
+MAX_CREDIT_BYTES = 64_000_000
+TURNS_PER_ITERATION = 4
+
+
+class _Turn(NamedTuple):
+    byte_count: int
+    granted: "asyncio.Future[None]"
 
 
 class ChunkScheduler:
-    """Each chunk of a download needs a turn. Clients get turns in rotation, however many downloads they have.
+    """Under contention, paces all downloads together at `bytes_per_second`, and serves the least-served client next.
 
-    A turn is not held while the chunk is written, so a stalled reader delays nobody. Few turns are granted in each
-    iteration of the event loop, which keeps iterations short for sync and every other request. While `is_congested`,
-    uploads pause all downloads, which frees the link too. A token bucket bounds those pauses, so neither slow nor
-    continuous uploads can starve downloads.
+    Below the link's capacity, the backlog waits here and not in socket buffers, where it would take memory, delay
+    uploads and be shared by TCP. A turn is not held while its bytes are written, so a stalled reader delays nobody.
     """
 
-    def __init__(self, is_congested: Callable[[], bool]) -> None:
-        self._is_congested = is_congested
-        self._queues: dict[str, deque[asyncio.Future[None]]] = {}
+    def __init__(self, count_downloads: Callable[[], int]) -> None:
+        self.bytes_per_second = INITIAL_BYTES_PER_SECOND
+        self.granted_bytes = 0
+        self._count_downloads = count_downloads
+        self._start_times: deque[float] = deque(maxlen=CONGESTED_DOWNLOAD_COUNT)
         self._upload_count = 0
+        self._queues: dict[str, deque[_Turn]] = {}
+        self._served_bytes: dict[str, int] = {}
+        self._ranking: list[tuple[int, str]] = []  # A heap of the served bytes and name of each client in `_queues`.
+        self._fair_share_bytes = 0  # The served bytes of a client that was always waiting.
         self._queued = Signal()
-        self._upload_ended = Signal()
-        self._pause_budget_seconds = MAX_PAUSE_SECONDS
-        self._refill_time = get_time()
 
     def schedule_download(self, client: str, source: SegmentSource) -> SegmentSource:
         async def read_chunks(start: int, stop: int) -> AsyncIterator[Chunk]:
-            await self._wait_for_turn(client)
+            granted_stop = start + await self._wait_for_turn(client, stop - start)
             async for chunk in source.read_chunks(start, stop):
                 yield chunk
-                if (start := start + len(chunk)) < stop:
-                    await self._wait_for_turn(client)
+                start += len(chunk)
+                while granted_stop <= start < stop:
+                    granted_stop += await self._wait_for_turn(client, stop - granted_stop)
 
+        self._start_times.append(get_time())
         return source._replace(read_chunks=read_chunks)
 
     @contextlib.contextmanager
@@ -50,33 +64,51 @@ class ChunkScheduler:
             yield
         finally:
             self._upload_count -= 1
-            self._upload_ended.notify()
 
-    async def _wait_for_turn(self, client: str) -> None:
-        if self._is_congested():
-            turn = asyncio.get_running_loop().create_future()
+    async def wait_for_contention(self) -> None:
+        await self._queued.wait_until(lambda: self._queues)
+
+    def _is_contended(self) -> bool:
+        # A download that fits in the socket buffers ends here before its bytes are sent, so recent ones count too.
+        count = COMPETING_DOWNLOAD_COUNT if self._upload_count else CONGESTED_DOWNLOAD_COUNT
+        has_recent = len(self._start_times) >= count and get_time() - self._start_times[-count] < RECENT_START_SECONDS
+        return has_recent or self._count_downloads() >= count
+
+    async def _wait_for_turn(self, client: str, remaining_bytes: int) -> int:
+        """Return how many bytes the download may send."""
+        byte_count = min(READ_CHUNK_BYTES, remaining_bytes)
+        if self._is_contended():
+            if client not in self._queues:
+                # A client that waited for a disk or a peer catches up, but one that was idle cannot exclude the others.
+                served_bytes = max(self._served_bytes.get(client, 0), self._fair_share_bytes - MAX_CREDIT_BYTES)
+                heapq.heappush(self._ranking, (served_bytes, client))
+            turn = _Turn(byte_count, asyncio.get_running_loop().create_future())
             self._queues.setdefault(client, deque()).append(turn)
             self._queued.notify()
-            await turn
+            await turn.granted
+        return byte_count
 
     async def grant_turns(self) -> NoReturn:
+        due_time = 0.0
         while True:
-            await self._queued.wait_until(lambda: self._queues)
-            if self._upload_count:
-                await self._pause_for_uploads()
-            for _ in range(min(CHUNKS_PER_ITERATION, len(self._queues))):
-                queue = self._queues.pop(client := next(iter(self._queues)))
-                if queue:
-                    self._queues[client] = queue  # Even if it empties, so that the client keeps its rank as it writes.
-                    if not (turn := queue.popleft()).cancelled():
-                        turn.set_result(None)
-            await asyncio.sleep(0)
+            await self.wait_for_contention()
+            due_time = max(due_time, get_time() - MAX_BURST_SECONDS)
+            for _ in range(TURNS_PER_ITERATION):  # Few, which keeps iterations short for every other request.
+                due_time += self._grant_turn() / self.bytes_per_second
+                if not self._queues or due_time > get_time():
+                    break
+            await asyncio.sleep(due_time - get_time())
 
-    async def _pause_for_uploads(self) -> None:
-        start_time = get_time()
-        refill_seconds = (start_time - self._refill_time) * MAX_PAUSED_FRACTION
-        self._pause_budget_seconds = min(MAX_PAUSE_SECONDS, self._pause_budget_seconds + refill_seconds)
-        self._refill_time = start_time
-        if self._pause_budget_seconds >= MAX_PAUSE_SECONDS / 10:  # A shorter pause would not drain the socket buffers.
-            await self._upload_ended.wait_until(lambda: not self._upload_count, self._pause_budget_seconds)
-            self._pause_budget_seconds -= get_time() - start_time
+    def _grant_turn(self) -> int:
+        served_bytes, client = heapq.heappop(self._ranking)
+        self._fair_share_bytes = max(self._fair_share_bytes, served_bytes)
+        turn = self._queues[client].popleft()
+        self._served_bytes[client] = served_bytes + turn.byte_count
+        if self._queues[client]:
+            heapq.heappush(self._ranking, (self._served_bytes[client], client))
+        else:
+            del self._queues[client]
+        if not turn.granted.cancelled():
+            turn.granted.set_result(None)
+        self.granted_bytes += turn.byte_count
+        return turn.byte_count

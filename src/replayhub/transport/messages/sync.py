@@ -55,6 +55,8 @@ class Sync(Request[SyncResponse], omit_defaults=True):
 class Ping(Request[Empty]):
     """Succeeds if the node is reachable and accepts the token."""
 
+    padding: bytes = b""  # Ignored. It gives a probe of the link its size.
+
 
 class RecordsResponse(msgspec.Struct):
     bodies: list[tuple[Dot, bytes | None]]  # The requested records that are intact and in effect. None is a gap.

@@ -1,0 +1,178 @@
+"""The pacing of downloads on a model of a link, and the bound on cache fills (R18), in simulated time."""
+
+import asyncio
+from collections import Counter
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from replayhub.concurrency import get_time, repeat_forever
+from replayhub.errors import OverloadedError, UnreachableError
+from replayhub.hub.cache_fill import CacheFiller
+from replayhub.hub.download_rate import DownloadRateController
+from replayhub.store.files import READ_CHUNK_BYTES
+from replayhub.transport.chunk_scheduler import INITIAL_BYTES_PER_SECOND, MAX_CREDIT_BYTES, ChunkScheduler
+from replayhub.transport.service import SegmentSource
+from tests.transport.test_admission import create_pool, run_simulated
+
+PAYLOAD = memoryview(bytes(READ_CHUNK_BYTES))
+
+
+class ModelHub:
+    """A scheduler that writes into the unbounded FIFO queue of a link."""
+
+    def __init__(self, link_rate=1e12, download_count=150):
+        self.scheduler = ChunkScheduler(lambda: download_count)
+        self.link_rate = link_rate
+        self.sent_bytes = Counter()
+        self.delays = []  # As probes observed them.
+        self._idle_time = 0.0
+        self.tasks = [asyncio.create_task(self.scheduler.grant_turns())]
+
+    def start_downloads(self, clients, segment_bytes=40_000_000, write_seconds=0):
+        async def read_chunks(start, stop):
+            for offset in range(start, stop, len(PAYLOAD)):
+                yield PAYLOAD[: stop - offset]
+
+        async def download_forever(client):
+            while True:
+                source = self.scheduler.schedule_download(client, SegmentSource(segment_bytes, read_chunks))
+                async for chunk in source.read_chunks(0, segment_bytes):
+                    self.sent_bytes[client] += len(chunk)
+                    self._idle_time = max(self._idle_time, get_time()) + len(chunk) / self.link_rate
+                    await asyncio.sleep(write_seconds)
+
+        self.tasks += [asyncio.create_task(download_forever(client)) for client in clients]
+
+    def start_controller(self, round_trip_seconds):
+        """Return the peers. One whose `round_trip_seconds` is None refuses connections."""
+
+        def create_peer(name):
+            async def call(_request, _timeout_seconds):
+                if peer.round_trip_seconds is None:
+                    raise UnreachableError("Connection refused.")
+                self.delays.append(max(0, self._idle_time - get_time()))
+                await asyncio.sleep(peer.round_trip_seconds + self.delays[-1])
+
+            peer = SimpleNamespace(name=name, round_trip_seconds=round_trip_seconds, channel=SimpleNamespace(call=call))
+            return peer
+
+        peers = [create_peer("hub-2"), create_peer("hub-3")]
+        controller = DownloadRateController(self.scheduler, lambda: peers)
+        self.tasks.append(asyncio.create_task(repeat_forever(controller.adjust_rate)))
+        return peers
+
+    async def measure_rate(self, seconds, warm_up_seconds=0):
+        await asyncio.sleep(warm_up_seconds)
+        self.sent_bytes.clear()
+        self.delays.clear()
+        await asyncio.sleep(seconds)
+        return self.sent_bytes.total() / seconds
+
+
+@run_simulated
+async def test_clients_get_equal_bytes_despite_stalled_cancelled_parallel_and_small_downloads():
+    hub = ModelHub()
+    hub.start_downloads(["parallel"] * 8 + ["single"])
+    hub.start_downloads(["small"], segment_bytes=100_000)
+    hub.start_downloads(["stalled"] * 8, write_seconds=1000)
+    await asyncio.sleep(1)
+    hub.tasks[2].cancel()
+    assert await hub.measure_rate(3) == pytest.approx(INITIAL_BYTES_PER_SECOND, rel=0.01)
+    expected = dict.fromkeys(["parallel", "single", "small"], INITIAL_BYTES_PER_SECOND)
+    assert dict(hub.sent_bytes) == pytest.approx(expected, rel=0.02)
+
+
+@run_simulated
+async def test_late_client_catches_up_by_a_bounded_credit():
+    hub = ModelHub()
+    hub.start_downloads(["early"] * 4)
+    await asyncio.sleep(10)
+    hub.start_downloads(["late"] * 4)
+    await hub.measure_rate(5)
+    assert hub.sent_bytes["late"] - hub.sent_bytes["early"] == pytest.approx(MAX_CREDIT_BYTES, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("download_count", "segment_bytes", "upload_seconds", "is_paced"),
+    [
+        (7, 10**10, 0, False),
+        (1, 10**10, 1, False),
+        (7, 10**10, 1, True),
+        (32, 10**10, 0, True),
+        (1, READ_CHUNK_BYTES, 0, True),
+    ],
+)
+@run_simulated
+async def test_downloads_are_paced_only_under_contention(download_count, segment_bytes, upload_seconds, is_paced):
+    hub = ModelHub(download_count=download_count)
+    hub.start_downloads("a", segment_bytes, write_seconds=0.001)
+    measurement = asyncio.create_task(hub.measure_rate(0.9, warm_up_seconds=0.1))
+    with hub.scheduler.prioritize_upload():
+        await asyncio.sleep(upload_seconds)
+    expected_rate = INITIAL_BYTES_PER_SECOND if is_paced else READ_CHUNK_BYTES / 0.001
+    assert await measurement == pytest.approx(expected_rate, rel=0.02)
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.06])
+@pytest.mark.parametrize("link_rates", [(600e6, 125e6), (12e6, 125e6)])
+@run_simulated
+async def test_rate_follows_the_link_and_keeps_its_queue_short(link_rates, round_trip_seconds):
+    hub = ModelHub()
+    hub.start_controller(round_trip_seconds)
+    hub.start_downloads("abcdefgh")
+    for hub.link_rate in link_rates:
+        assert await hub.measure_rate(4, warm_up_seconds=12) == pytest.approx(hub.link_rate, rel=0.1)
+        assert max(hub.delays) < max(0.02, 5e6 / hub.link_rate)
+
+
+@pytest.mark.parametrize(
+    ("round_trips", "min_rate"), [((0.3, 0.01), 100e6), ((None, 0.01), 100e6), ((0.11, 0.11), 15e6)]
+)
+@run_simulated
+async def test_slow_or_failed_peers_neither_starve_downloads_nor_lift_the_limit(round_trips, min_rate):
+    hub = ModelHub(125e6)
+    peers = hub.start_controller(0.01)
+    hub.start_downloads("abcdefgh")
+    await asyncio.sleep(3)
+    peers[0].round_trip_seconds, peers[1].round_trip_seconds = round_trips
+    assert min_rate < await hub.measure_rate(5, warm_up_seconds=10) < 1.05 * hub.link_rate
+
+
+@run_simulated
+async def test_unused_rate_does_not_grow_and_an_idle_hub_sends_no_probe():
+    hub = ModelHub()
+    hub.start_controller(0.01)
+    await asyncio.sleep(10)
+    assert not hub.delays
+    hub.start_downloads("a", write_seconds=0.1)
+    await asyncio.sleep(10)
+    assert hub.delays
+    assert hub.scheduler.bytes_per_second == pytest.approx(INITIAL_BYTES_PER_SECOND)
+
+
+@run_simulated
+async def test_cache_fills_are_bounded_and_shared_and_local_segments_need_no_slot():
+    fetches = {}
+
+    async def fetch_segment(segment_id):
+        fetches[segment_id] = asyncio.get_running_loop().create_future()
+        await fetches[segment_id]
+
+    node = Mock(start_task=asyncio.create_task)
+    node.fetcher.fetch_segment = fetch_segment
+    node.durable_files.volume.get_status = lambda segment_id: segment_id == "replica"
+    node.cache.is_ready = lambda segment_id: segment_id == "cached"
+    filler = CacheFiller(node, pool := create_pool(slot_count=2))
+    for segment_id in ("first", "second", "first", "replica", "cached"):
+        await filler.start_fill("site", segment_id)
+    with pytest.raises(OverloadedError):
+        await filler.start_fill("site", "refused")
+    assert list(fetches) == ["first", "second"]
+
+    fetches.pop("first").set_exception(UnreachableError("Connection reset."))
+    fetches.pop("second").set_result(None)
+    await asyncio.gather(filler.start_fill("site", "first"), filler.start_fill("other-site", "first"))
+    await asyncio.sleep(1)
+    assert (list(fetches), pool.active_count) == (["first"], 1)
