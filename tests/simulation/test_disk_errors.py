@@ -7,7 +7,7 @@ import pytest
 
 from replayhub.errors import UnavailableError
 from replayhub.hub.replica_index import ReplicaState
-from replayhub.hub.small_segments import write_intact
+from replayhub.store.small_segments import write_intact
 from replayhub.store.volume import DiskError
 from replayhub.transport.messages.admin import ScrubReplicas
 from tests.harness import create_segment

@@ -12,12 +12,12 @@ from replayhub.hub.author import RecordAuthor
 from replayhub.hub.repair_plan import HubAvailability, plan_repair
 from replayhub.hub.replica_index import UNCHECKED_PARTNER, Replica, ReplicaState, split_by_size
 from replayhub.hub.replicas import ReplicaStore
-from replayhub.hub.small_segments import MAX_SMALL_SEGMENT_BYTES
 from replayhub.hub.survey import SURVEY_TIMEOUT_SECONDS, Survey, Surveyor
 from replayhub.hub.topology import Topology
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.placement import COPY_COUNT
+from replayhub.store.small_segments import MAX_SMALL_SEGMENT_BYTES
 from replayhub.transport.messages.replication import (
     MAX_SMALL_REPLICA_COUNT,
     AcquireReplicas,

@@ -7,11 +7,11 @@ from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Ma
 from replayhub.catalog.settings import HubMember
 from replayhub.concurrency import KeyedLock, get_time
 from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
-from replayhub.hub import small_segments
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
 from replayhub.segment.header import SegmentHeader, validate_size
+from replayhub.store import small_segments
 from replayhub.store.files import IncomingSegment
 from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.messages.base import Upload
@@ -96,15 +96,14 @@ class ReplicaStore:
         """Store a replica. Returning vouches for it.
 
         The file was verified, and it, its name and its row are synced. It replaced any older file, so a re-upload
-        repairs damage. Its eviction mark is void, so no vouch collected earlier can delete it (R6).
+        repairs damage.
         """
         await incoming.receive(chunks)
         async with self._locks.hold(upload.id):
             self._node.catalog.check_not_pruned(upload.id)  # R8
             self._check_active()  # R13
             await incoming.publish_durably(self.index.insert_held([upload]))
-            self._eviction_marks.pop(upload.id, None)
-        self._node.cache.discard([upload.id])
+            self._finish_storing([upload.id])
 
     async def store_small_replicas(self, contents: Mapping[Replica, bytes]) -> list[str]:
         """Turn missing replicas into held ones, with the guarantees of `store_replica`. Return the stored IDs.
@@ -120,10 +119,18 @@ class ReplicaStore:
             await self.index.insert_held(
                 item._replace(size=len(live[item.id])).get_upload() for item in contents if item.id in stored_ids
             )
-            for segment_id in stored_ids:
-                self._eviction_marks.pop(segment_id, None)
-        self._node.cache.discard(stored_ids)
+            self._finish_storing(stored_ids)
         return stored_ids
+
+    def _finish_storing(self, segment_ids: list[str]) -> None:
+        """Call under the locks of new replicas, once their files, names and rows are synced."""
+        # R6: these copies are about to be counted, so no vouch that was collected earlier may delete them.
+        self._clear_eviction_marks(segment_ids)
+        self._node.cache.discard(segment_ids)  # The replica serves every read from now on.
+
+    def _clear_eviction_marks(self, segment_ids: list[str]) -> None:
+        for segment_id in segment_ids:
+            self._eviction_marks.pop(segment_id, None)
 
     async def read_small_replicas(self, segment_ids: list[str]) -> dict[str, bytes]:
         """Return the verified contents of those of `segment_ids` that have a small, intact file."""
@@ -211,8 +218,7 @@ class ReplicaStore:
         try:
             yield nonce
         finally:
-            for segment_id in segment_ids:
-                self._eviction_marks.pop(segment_id, None)
+            self._clear_eviction_marks(segment_ids)
 
     async def evict_replicas(self, segment_ids: list[str], nonce: int) -> None:
         """Demote replicas to the cache. The caller holds two other hubs' vouches for each, which echo `nonce`."""

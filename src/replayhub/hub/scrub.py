@@ -7,9 +7,9 @@ import msgspec
 from replayhub.concurrency import RateLimiter, gather_all
 from replayhub.hub.replica_index import Replica, ReplicaState, split_by_size
 from replayhub.hub.replicas import ReplicaStore
-from replayhub.hub.small_segments import MAX_SMALL_SEGMENT_BYTES
 from replayhub.names import validate_segment_id
 from replayhub.node.environment import Environment
+from replayhub.store.small_segments import MAX_SMALL_SEGMENT_BYTES
 from replayhub.store.volume import SHARDS
 from replayhub.transport.messages.admin import CheckPage, ScrubReplicas
 from replayhub.transport.service import Principal

@@ -114,7 +114,7 @@ class Uploader:
     @contextlib.contextmanager
     def _open_entry(self, segment_id: str) -> Iterator[ChunkReader]:
         files, entry = self._node.durable_files, self._outbox.entries.get(segment_id)
-        # A retry reads the pages that `_postpone` verified, which can be intact although the disk's bytes are not.
+        # A retry reads the pages that `_schedule_retry` verified, which can be intact when the disk's bytes are not.
         file = (files.volume.open_file if entry and entry.last_error else files.volume.open_uncached)(segment_id)
         if file is None:
             raise UnavailableError("Its outbox file is missing.")
