@@ -128,7 +128,6 @@ class SimulatedVolume:
     def move_file(self, segment_id, destination):
         if inode := self._remove_file(segment_id, "move"):
             destination.directory.names[segment_id] = inode
-        return inode is not None
 
     def delete_files(self, segment_ids):
         for segment_id in segment_ids:

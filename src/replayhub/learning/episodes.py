@@ -9,6 +9,7 @@ from replayhub.learning.tasks import MOVES, Array, LandmarkVolumes
 Policy = Callable[[str, Array], Array]  # Maps a task and a batch of observations to actions.
 
 MAX_STEP_COUNT = 40
+EXPLORATION_PROBABILITY = 0.5
 OSCILLATION_VISIT_COUNT = 4
 OSCILLATION_WINDOW = 20
 
@@ -18,7 +19,6 @@ def collect_episodes(
     policy: Policy,
     generator: np.random.Generator,
     episode_count: int = 50,
-    epsilon: float = 0.5,
 ) -> dict[str, Array]:
     """Return the transitions of epsilon-greedy episodes. Each episode's rows are contiguous and in time order."""
     volume_indices, positions = volumes.sample_starts(episode_count, generator)
@@ -28,7 +28,7 @@ def collect_episodes(
     active_masks = []
     for step_number in range(1, MAX_STEP_COUNT + 1):
         random_actions = generator.integers(0, len(MOVES), episode_count)
-        is_random = generator.random(episode_count) < epsilon
+        is_random = generator.random(episode_count) < EXPLORATION_PROBABILITY
         actions = np.where(is_random, random_actions, policy(volumes.task, observations))
         positions, rewards, terminated = volumes.apply_actions(volume_indices, positions, actions)
         next_observations = volumes.get_observations(volume_indices, positions)

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 Array = NDArray[Any]
 
+VOLUME_COUNT = 8
 VOLUME_SIZE = 24
 PADDING = 2
 CROP_SHAPE = (5, 5, 3)
@@ -36,9 +37,9 @@ class StepResult(NamedTuple):
 class LandmarkVolumes:
     """Volumes of one task at one site. Methods take one volume index and one position for each concurrent episode."""
 
-    def __init__(self, task: str, site_offset: int, generator: np.random.Generator, volume_count: int = 8) -> None:
+    def __init__(self, task: str, site_offset: int, generator: np.random.Generator) -> None:
         self.task = task
-        self.landmarks = generator.integers(LANDMARK_MARGIN, VOLUME_SIZE - LANDMARK_MARGIN, (volume_count, 3))
+        self.landmarks = generator.integers(LANDMARK_MARGIN, VOLUME_SIZE - LANDMARK_MARGIN, (VOLUME_COUNT, 3))
         coordinates = np.moveaxis(np.indices((VOLUME_SIZE + 2 * PADDING,) * 3), 0, -1) - PADDING
         distances = np.stack([np.linalg.norm(coordinates - landmark, axis=-1) for landmark in self.landmarks])
         voxels = generator.normal(site_offset + CONTRAST * _INTENSITY_PROFILES[task](distances), NOISE_DEVIATION)

@@ -199,12 +199,9 @@ class DiskVolume:
             sync_path(Path(self.prepare_path(segment_id)).parent)
 
     @translate_os_errors()
-    def move_file(self, segment_id: str, destination: Self) -> bool:
-        try:
+    def move_file(self, segment_id: str, destination: Self) -> None:
+        with contextlib.suppress(FileNotFoundError):
             Path(self.get_path(segment_id)).replace(destination.prepare_path(segment_id))
-        except FileNotFoundError:
-            return False
-        return True
 
     @translate_os_errors()
     def delete_files(self, segment_ids: Iterable[str]) -> None:

@@ -71,8 +71,8 @@ class Volume(Protocol):
     def sync_names(self, segment_ids: Iterable[str]) -> None:
         """Make the directory entries of `segment_ids`, or their absence, durable."""
 
-    def move_file(self, segment_id: str, destination: Self) -> bool:
-        """Move a file to another volume of the same node, and return whether it existed."""
+    def move_file(self, segment_id: str, destination: Self) -> None:
+        """Move a file, if it exists, to another volume of the same node."""
 
     def delete_files(self, segment_ids: Iterable[str]) -> None:
         """Delete the files of `segment_ids`, quarantined ones included."""
