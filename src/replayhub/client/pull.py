@@ -92,7 +92,7 @@ class PullIterator(Iterator[Segment]):
             try:
                 data = read_segment(self._channel.connection.channel, delivery, read_timeout_seconds)
             except SegmentPrunedError:
-                del unyielded[delivery.segment.id]
+                del unyielded[delivery.segment.id]  # A commit may cover it: no agent can ever be handed it again.
             except UnreachableError:
                 return
             except (UnavailableError, NotFoundError):

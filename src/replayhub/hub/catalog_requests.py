@@ -38,6 +38,7 @@ class CatalogRequests:
         return SegmentLookup(entries, list(lookup.prunes))
 
     async def handle_prune(self, principal: Principal, request: PruneSegments) -> Dot | None:
+        # R2: this returns only once each ID has a prune in effect, which is on two hubs.
         return await self._author.publish_prunes(request.ids, principal.name, request.reason, BULK_PRUNE_RECORD_SIZE)
 
     async def handle_get_propagation(self, _principal: Principal, _request: GetPrunePropagation) -> Propagation:

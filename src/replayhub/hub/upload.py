@@ -37,6 +37,7 @@ class UploadReceiver:
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         async with self._replicas.create_incoming(upload) as incoming:
             await self._replicas.store_replica(incoming, upload, chunks)
+        # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
         return UploadResult("stored")
 
     async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:

@@ -162,6 +162,8 @@ class Outbox:
             self._pruned_ids += filter(self.entries.__contains__, segment_ids)
             self.changed.notify()
 
+        # The prune record answers receipts from now on. If the process ends before it deletes a file, the next one
+        # queues that file again, and its uploader finds the prune.
         transaction.execute(f"DELETE FROM publications WHERE {ID_IN_LIST}", encode_list(segment_ids))
         transaction.on_commit(queue_deletions)
 

@@ -159,6 +159,7 @@ class Sessions:
             learned, cursor = self._get_learned(request), self._cursors.by_agent[request.agent]
             if learned != cursor.committed:
                 await self._cursors.save([replace(cursor, committed=learned)])
+            # R15: `learned` is durable: it was just stored, or equals a `committed` that was stored before.
             return self._export_checkpoint(request.agent, learned)
 
     def _get_learned(self, request: Commit | CreateCheckpoint) -> DotSet:

@@ -83,8 +83,9 @@ class Uploader:
             with self._open_entry(upload.id) as read_chunks:
                 await self._save_segment(upload, read_chunks)
             self._retry_seconds = FIRST_RETRY_SECONDS
+            # P1: a hub accepts an upload only after two hubs have synced both the bytes and the add.
             await self._outbox.complete_entry(upload.id, "saved")
-        except SegmentPrunedError:
+        except SegmentPrunedError:  # R2: only a prune in effect raises it, here or at the hub.
             await self._outbox.complete_entry(upload.id, "pruned")
         except ReplayHubError as error:
             if upload.id in self._outbox.entries and upload.id not in self._egress.held_ids:

@@ -108,7 +108,7 @@ class DataDirectory:
 
     def quarantine_database(self) -> Path:
         """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
-        self.mark_stale()
+        self.mark_stale()  # R12, R16: first, so that the node recovers even after a crash between the renames.
         for suffix in ("-wal", "-shm", ""):
             with contextlib.suppress(FileNotFoundError):
                 (self.path / f"catalog.db{suffix}").replace(self.path / f"damaged.db{suffix}")
