@@ -66,7 +66,7 @@ MUTANTS = {
     "R7": Mutant(
         "Receivers do not compare the hash",
         "segment/verifier.py",
-        "(actual_id := self._hasher.hexdigest()) != self._segment_id",
+        "(actual_id := self._hasher.hexdigest()) != self.segment_id",
         "actual_id := None",
     ),
     "R8": Mutant(

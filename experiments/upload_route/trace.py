@@ -16,7 +16,7 @@ from benchmarks.rounds.analysis import compute_percentile
 from benchmarks.rounds.replayhub_system import ReplayHubClient
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.upload import UploadReceiver
-from replayhub.store.files import IncomingSegment
+from replayhub.store.incoming import IncomingSegment
 from replayhub.transport.client import HttpsChannel
 
 

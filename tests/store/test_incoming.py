@@ -12,9 +12,11 @@ from replayhub.concurrency import cancel_tasks, run_in_thread
 from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.segment.encoding import encode_segment
 from replayhub.store import files as files_module
+from replayhub.store import incoming as incoming_module
 from replayhub.store.blocks import BLOCK_BYTES, allocate_block
+from replayhub.store.chunks import READ_CHUNK_BYTES, UPLOAD_CHUNK_BYTES
 from replayhub.store.disk import DiskTemporaryFile, DiskVolume
-from replayhub.store.files import READ_CHUNK_BYTES, UPLOAD_CHUNK_BYTES, SegmentFiles
+from replayhub.store.files import SegmentFiles
 
 
 def create_segment(generator, size):
@@ -41,7 +43,7 @@ async def collect_chunks(chunks):
 def test_interrupted_transfer_reaches_the_file_and_all_followers(tmp_path, monkeypatch, size, is_durable):
     generator = random.Random(size + is_durable)
     monkeypatch.setattr(files_module, "MAX_TRANSFER_BLOCK_COUNT", 1 + is_durable)
-    monkeypatch.setattr(files_module, "MAX_BATCH_SECONDS", generator.choice([0, 60]))
+    monkeypatch.setattr(incoming_module, "MAX_BATCH_SECONDS", generator.choice([0, 60]))
     segment_id, data = create_segment(generator, size)
     files = SegmentFiles(DiskVolume(tmp_path, is_durable=is_durable), run_in_thread)
 

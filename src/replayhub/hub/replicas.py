@@ -12,7 +12,7 @@ from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
 from replayhub.segment.header import SegmentHeader, validate_size
 from replayhub.store import small_segments
-from replayhub.store.files import IncomingSegment
+from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.messages.base import Upload
 

@@ -11,7 +11,8 @@ from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
-from replayhub.store.files import UPLOAD_CHUNK_BYTES, IncomingSegment
+from replayhub.store.chunks import UPLOAD_CHUNK_BYTES
+from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload, UploadResult
 

@@ -3,7 +3,6 @@
 import abc
 import asyncio
 import contextlib
-import functools
 from collections.abc import AsyncIterator, Coroutine, Iterable, Mapping
 from typing import Any, TypeVar, cast
 
@@ -25,6 +24,7 @@ from replayhub.node.links import HubLink, HubLinks
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.node.prune_cleanup import PruneCleanup
 from replayhub.store.cache import SegmentCache
+from replayhub.store.chunks import create_chunk_reader
 from replayhub.store.files import SegmentFiles
 from replayhub.store.volume import DiskError
 from replayhub.transport.messages.base import Empty, R, Request
@@ -181,7 +181,7 @@ class Node(abc.ABC):
         if file is None:
             raise NotFoundError(f"{self.name} does not hold segment {segment_id}.")
         with contextlib.closing(file):
-            yield SegmentSource(file.size, functools.partial(self.durable_files.read_chunks, file))
+            yield SegmentSource(file.size, create_chunk_reader(file, self.environment.run_blocking))
 
     def list_segments(self, request: ListSegments) -> SegmentPage:
         generation, position = parse_page_token(request.page_token or f"{self.disk.generation}:0")

@@ -9,16 +9,16 @@ from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_hea
 class SegmentVerifier:
     def __init__(self, segment_id: str, size: int) -> None:
         self.header: SegmentHeader | None = None
-        self._segment_id = segment_id
-        self._size = validate_size(size)
+        self.segment_id = segment_id
+        self.size = validate_size(size)
         self._hasher = blake3()
         self._offset = 0
         self._prefix = bytearray()
         self._bool_ranges: list[tuple[int, int]] = []
 
     def check_length(self, received_bytes: int) -> None:
-        if received_bytes > self._size:
-            raise HashMismatchError(f"Segment {self._segment_id} has more than the declared {self._size} bytes.")
+        if received_bytes > self.size:
+            raise HashMismatchError(f"Segment {self.segment_id} has more than the declared {self.size} bytes.")
 
     def update(self, chunk: bytes | bytearray | memoryview) -> None:
         view, start, stop = memoryview(chunk), self._offset, self._offset + len(chunk)
@@ -34,20 +34,20 @@ class SegmentVerifier:
         self._offset = stop
 
     def finish(self) -> SegmentHeader:
-        if self._offset < self._size:
-            raise HashMismatchError(f"Segment {self._segment_id} ends after {self._offset} of {self._size} bytes.")
+        if self._offset < self.size:
+            raise HashMismatchError(f"Segment {self.segment_id} ends after {self._offset} of {self.size} bytes.")
         if self.header is None:
-            raise InvalidSegmentError(f"Not a valid segment: its {self._size} bytes end inside the header.")
-        if (actual_id := self._hasher.hexdigest()) != self._segment_id:
-            raise HashMismatchError(f"The bytes sent as segment {self._segment_id} have the BLAKE3 hash {actual_id}.")
+            raise InvalidSegmentError(f"Not a valid segment: its {self.size} bytes end inside the header.")
+        if (actual_id := self._hasher.hexdigest()) != self.segment_id:
+            raise HashMismatchError(f"The bytes sent as segment {self.segment_id} have the BLAKE3 hash {actual_id}.")
         return self.header
 
     def _parse_header(self) -> None:
         if not has_complete_header(self._prefix):
             return
         header = decode_header(self._prefix)
-        if header.size != self._size:
-            raise InvalidSegmentError(f"The segment has {self._size} bytes, but its header describes {header.size}.")
+        if header.size != self.size:
+            raise InvalidSegmentError(f"The segment has {self.size} bytes, but its header describes {header.size}.")
         self.header, self._prefix = header, bytearray()
         self._bool_ranges = [
             (offset, offset + column.byte_count) for column, offset in header.locate_columns() if column.dtype == "BOOL"

@@ -11,7 +11,7 @@ from replayhub.node.links import HubLink
 from replayhub.node.schemas import enforce_schema
 from replayhub.segment.header import MAX_HEADER_BYTES
 from replayhub.site.outbox import Outbox
-from replayhub.store.files import ChunkReader
+from replayhub.store.chunks import ChunkReader
 from replayhub.transport.messages import safety
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.service import Principal

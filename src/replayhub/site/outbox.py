@@ -9,7 +9,7 @@ from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal
 from replayhub.errors import LimitExceededError, OutboxFullError, StorageFullError
 from replayhub.node.base import Node
-from replayhub.store.files import IncomingSegment
+from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import SHARDS, Chunk, DiskError
 from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
 from replayhub.transport.messages.base import Upload, UploadResult

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
 from collections.abc import AsyncGenerator, Iterator
 
@@ -14,7 +13,8 @@ from replayhub.node.links import HubLink
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.site.egress import Egress
 from replayhub.site.outbox import Outbox, OutboxEntry
-from replayhub.store.files import UPLOAD_CHUNK_BYTES, ChunkReader, IncomingSegment
+from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader
+from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload
 
@@ -120,7 +120,7 @@ class Uploader:
         if file is None:
             raise UnavailableError("Its outbox file is missing.")
         with contextlib.closing(file):
-            yield functools.partial(files.read_chunks, file, chunk_bytes=UPLOAD_CHUNK_BYTES)
+            yield create_chunk_reader(file, files.run_blocking, UPLOAD_CHUNK_BYTES)
 
     async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
         def start_transmission(start: int, stop: int) -> AsyncGenerator[Chunk, None]:

@@ -14,7 +14,8 @@ from dataclasses import dataclass
 
 from replayhub.concurrency import KeyedLock, Signal, get_time
 from replayhub.errors import ReplayHubError
-from replayhub.store.files import CATALOG_RESERVE_BYTES, IncomingSegment, SegmentFiles
+from replayhub.store.files import CATALOG_RESERVE_BYTES, SegmentFiles
+from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import SHARDS, DiskError, FileStatus, Volume
 
 logger = logging.getLogger(__name__)

@@ -1,0 +1,29 @@
+"""Reads a range of a file in chunks, without blocking the event loop."""
+
+import functools
+from collections.abc import AsyncGenerator, Callable
+
+from replayhub.concurrency import BlockingRunner
+from replayhub.errors import UnavailableError
+from replayhub.store.blocks import BLOCK_BYTES
+from replayhub.store.volume import Chunk, ReadableFile
+
+READ_CHUNK_BYTES = 256 * 1024
+UPLOAD_CHUNK_BYTES = BLOCK_BYTES  # Each costs a round trip between the event loop and the HTTP client's threads.
+
+ChunkReader = Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
+
+
+def create_chunk_reader(
+    file: ReadableFile, run_blocking: BlockingRunner, chunk_bytes: int = READ_CHUNK_BYTES
+) -> ChunkReader:
+    async def read_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
+        while start < stop:
+            length = min(chunk_bytes, stop - start)
+            chunk = file.read_cached(start, length) or await run_blocking(functools.partial(file.read, start, length))
+            if not chunk:
+                raise UnavailableError(f"The segment file ends at byte {start}; expected {stop} bytes.")
+            start += len(chunk)
+            yield chunk
+
+    return read_chunks

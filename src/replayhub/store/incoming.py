@@ -1,0 +1,159 @@
+"""Receives one segment: hashes it, writes it, and lets followers read it meanwhile."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterator
+
+from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all, get_time
+from replayhub.errors import UnavailableError
+from replayhub.segment.header import SegmentHeader
+from replayhub.segment.verifier import SegmentVerifier
+from replayhub.store.blocks import BlockWriter, get_block_stop
+from replayhub.store.chunks import READ_CHUNK_BYTES, ChunkReader, create_chunk_reader
+from replayhub.store.volume import Chunk, TemporaryFile, Volume
+
+MAX_BATCH_SECONDS = 0.05  # On a slow link, followers do not wait for a full block.
+
+
+class IncomingSegment:
+    """One transfer into a temporary file. R7: the file gets its name only after its hash was verified."""
+
+    def __init__(
+        self,
+        verifier: SegmentVerifier,
+        volume: Volume,
+        file: TemporaryFile,
+        run_blocking: BlockingRunner,
+        get_block_allowance: Callable[[], int],
+    ) -> None:
+        self.id = verifier.segment_id
+        self.size = verifier.size
+        self.received_bytes = 0
+        self._volume = volume
+        self._run_blocking = run_blocking
+        self._file = file
+        self._verifier = verifier
+        self._writer = BlockWriter(file, self.size, run_blocking, get_block_allowance)
+        self._batch: list[memoryview] = []  # Received, and not in a block yet.
+        self._batch_offset = 0
+        self._batch_deadline = -math.inf
+        self._hashing: asyncio.Task[None] | None = None
+        self._readable_bytes = 0
+        self._is_closed = False
+        self._progress = Signal()
+
+    @property
+    def is_resumable(self) -> bool:
+        """Whether bytes are missing and no write has failed."""
+        return self.received_bytes < self.size and not self._writer.has_failed
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._writer.release_blocks()
+        if self._writer.has_failed:
+            self._readable_bytes = 0  # The file has a hole.
+        self._progress.notify()
+
+    async def wait_until_closed(self) -> None:
+        await self._progress.wait_until(lambda: self._is_closed)
+
+    def get_header(self) -> SegmentHeader:
+        """Return the header of the received segment. Raise InvalidSegmentError unless it is complete and correct."""
+        return self._verifier.finish()
+
+    async def receive(self, chunks: AsyncIterable[Chunk]) -> None:
+        """Verify and write `chunks`. Receiving, hashing, writing and the followers' reads all overlap.
+
+        After an interruption, another call may continue at `received_bytes` if `is_resumable`.
+        """
+        try:
+            await self._submit_batch()
+            async for chunk in chunks:
+                self._verifier.check_length(self.received_bytes + len(chunk))
+                remainder = memoryview(chunk)
+                while remainder:
+                    block_stop = min(self.size, get_block_stop(self.received_bytes))
+                    self._batch.append(part := remainder[: block_stop - self.received_bytes])
+                    self.received_bytes += len(part)
+                    remainder = remainder[len(part) :]
+                    if self.received_bytes == block_stop or get_time() >= self._batch_deadline:
+                        await self._submit_batch()
+        finally:
+            await defer_cancellation(asyncio.create_task(self._drain_pipeline()))
+        self._verifier.finish()
+
+    async def _submit_batch(self) -> None:
+        if self._batch:
+            if self._hashing:
+                await asyncio.shield(self._hashing)
+            view = await self._writer.reserve_range(self._batch_offset, self.received_bytes)
+            self._hashing = asyncio.create_task(self._hash_batch(self._batch, view, self._batch_offset))
+            self._batch, self._batch_offset = [], self.received_bytes
+            self._batch_deadline = get_time() + MAX_BATCH_SECONDS
+
+    async def _hash_batch(self, batch: list[memoryview], view: memoryview, start: int) -> None:
+        def copy_and_hash() -> None:
+            unfilled = view
+            for part in batch:
+                unfilled[: len(part)], unfilled = part, unfilled[len(part) :]
+            self._verifier.update(view)
+
+        await self._run_blocking(copy_and_hash)
+        self._writer.commit_range(start, stop := start + len(view))
+        if stop == self.size:
+            self._verifier.finish()  # R7: a follower gets the last bytes only if the whole segment is correct.
+        if self._verifier.header:
+            self._readable_bytes = stop
+            self._progress.notify()
+
+    async def _drain_pipeline(self) -> None:
+        try:
+            if self._hashing:
+                await self._hashing
+        finally:
+            await self._writer.wait_for_writes()
+
+    async def wait_until_readable(self, offset: int) -> None:
+        """Wait for the byte at `offset`. None is readable before the header has been validated."""
+        await self._progress.wait_until(lambda: offset < self._readable_bytes or self._is_closed)
+        if offset >= self._readable_bytes:
+            raise UnavailableError(f"The transfer of segment {self.id} was aborted at byte {self._readable_bytes}.")
+
+    @contextlib.contextmanager
+    def open_follower(self, chunk_bytes: int = READ_CHUNK_BYTES) -> Iterator[ChunkReader]:
+        """Read the bytes as they arrive. A follower does not slow the transfer, and may outlive it."""
+
+        async def follow_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
+            while start < stop:
+                await self.wait_until_readable(start)
+                end = min(stop, self._readable_bytes, get_block_stop(start), start + chunk_bytes)
+                if (chunk := self._writer.read_range(start, end)) is not None:
+                    yield chunk
+                else:
+                    async for chunk in read_from_file(start, end):
+                        yield chunk
+                start = end
+
+        if self._is_closed:
+            raise UnavailableError(f"The transfer of segment {self.id} has ended.")
+        with contextlib.closing(self._file.duplicate()) as file:
+            read_from_file = create_chunk_reader(file, self._run_blocking, chunk_bytes)
+            yield follow_chunks
+
+    async def publish(self) -> None:
+        """Make the verified file visible. It may not survive a power loss."""
+        await self._run_blocking(lambda: self._file.publish(self.id))
+
+    async def publish_durably(self, metadata_write: Awaitable[None]) -> None:
+        """Make the verified file visible and durable.
+
+        `metadata_write` commits while the file syncs and before it is named, so a named file always has its metadata.
+        """
+
+        def publish_and_sync() -> None:
+            self._file.publish(self.id)
+            self._volume.sync_names([self.id])
+
+        await gather_all(self._run_blocking(self._file.sync), metadata_write)
+        await self._run_blocking(publish_and_sync)
