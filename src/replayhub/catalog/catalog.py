@@ -83,7 +83,7 @@ class Catalog(CatalogView):
 
         for run in runs:
             validate_run(run)
-        if any(run.first_sequence + len(run.bodies) - 1 > self.vector.heads.get(run.stream, 0) for run in runs):
+        if any(run.last_sequence > self.vector.heads.get(run.stream, 0) for run in runs):
             await self.database.write(write_records)
 
     async def restore_records(self, bodies: rows.Bodies) -> None:

@@ -82,6 +82,10 @@ class Run(msgspec.Struct, frozen=True, array_like=True):
     first_sequence: SequenceNumber
     bodies: list[bytes | None]
 
+    @property
+    def last_sequence(self) -> int:
+        return self.first_sequence + len(self.bodies) - 1
+
 
 def pack_ids(segment_ids: Iterable[str]) -> bytes:
     return bytes.fromhex("".join(segment_ids))

@@ -55,7 +55,7 @@ class NodeConnection:
         kit = load_kit(kit_path)
         if kit.role != "agent":
             raise ConfigurationError(f"{kit_path} is an operator's kit. Use the agent.toml of a site.")
-        return cls(BlockingChannel(kit, next(iter(kit.urls.values()))), validate_timeout(timeout_seconds))
+        return cls(BlockingChannel(kit, kit.get_site_url()), validate_timeout(timeout_seconds))
 
     def call(self, request: Request[R], deadline: Deadline | None = None) -> R:
         deadline = deadline or Deadline(self.timeout_seconds)

@@ -94,7 +94,7 @@ def explain_failure(level: Level, subject: str, error: str) -> Finding:
 
 
 def _check_node(node: HubStatus | SiteStatus) -> Iterator[Finding]:
-    level: Level = "warning" if node.state in {"starting", "recovering"} else "ok"
+    level: Level = "warning" if node.is_catching_up else "ok"
     yield Finding(level, "state", node.name, describe_state(node), RECOVERY_REMEDY)
     if reached_names := [link.name for link in node.links if link.is_up]:
         yield Finding("ok", "reachability", node.name, f"It reaches and trusts {', '.join(reached_names)}.")

@@ -78,7 +78,7 @@ def describe_link(site: SiteStatus) -> str:
 
 
 def _find_node_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
-    if node.state in {"starting", "recovering"}:
+    if node.is_catching_up:
         yield describe_state(node)
     if node.damaged_row_count:
         yield f"{node.name} has damaged catalog rows: {node.damaged_row_count:,}."

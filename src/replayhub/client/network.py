@@ -72,7 +72,7 @@ class NetworkClient:
 
     def discover_members(self) -> None:
         if self.kit.role == "agent":
-            site_url = next(iter(self.kit.urls.values()))
+            site_url = self.kit.get_site_url()
             status = BlockingChannel(self.kit, site_url).call(GetStatus(), self._probe_timeout_seconds)
             assert isinstance(status, SiteStatus)
             self.site_status, self.urls = status, {link.name: site_url for link in status.links}

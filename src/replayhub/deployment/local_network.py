@@ -82,7 +82,7 @@ class LocalNode:
         """Return a channel with the operator's kit for a hub, and with the agents' kit for a site."""
         if self.role == "site":
             kit = load_kit(self.directory / "agent.toml")
-            return BlockingChannel(kit, next(iter(kit.urls.values())))
+            return BlockingChannel(kit, kit.get_site_url())
         identity = NodeDirectory(self.directory).load_identity()
         url = Settings(identity.settings).get_all(HubMember)[identity.name].url
         return BlockingChannel(load_kit(self.directory.parent / ADMIN_KIT_NAME), url)
@@ -99,8 +99,9 @@ class LocalNode:
         while time.monotonic() < end_time:
             self.check_running()
             with contextlib.suppress(UnavailableError):
-                if (state := channel.call(GetStatus()).state) not in {"starting", "recovering"}:
+                if not (status := channel.call(GetStatus())).is_catching_up:
                     return
+                state = status.state
             time.sleep(0.05)
         raise WaitTimeoutError(f"{self.name} is still {state} after {timeout_seconds:g} s. See {self.log_path}.")
 

@@ -23,7 +23,7 @@ async def handle_list_events(catalog: Catalog, _principal: Principal, request: L
     offered_heads = catalog.get_heads(Kind.SETTING) | catalog.get_heads(Kind.PRUNE)
     runs, is_complete = read_delta(catalog, offered_heads, request.heads, PAGE_ID_COUNT)
     events = [_decode_event(run.stream, body) for run in runs for body in run.bodies if body]
-    next_heads = request.heads | {run.stream: run.first_sequence + len(run.bodies) - 1 for run in runs}
+    next_heads = request.heads | {run.stream: run.last_sequence for run in runs}
     return AuditPage([event for event in events if event], None if is_complete else next_heads)
 
 

@@ -67,7 +67,7 @@ def generate_samples(status: HubStatus | SiteStatus, now: float) -> Iterator[Sam
 
 def _get_common_values(node: NodeStatus) -> dict[str, float | None]:
     return {
-        "ready": node.state not in {"starting", "recovering"},
+        "ready": not node.is_catching_up,
         "segments": node.segment_count,
         "segment_bytes": node.segment_bytes,
         "damaged_rows": node.damaged_row_count,

@@ -23,6 +23,10 @@ class Kit(msgspec.Struct, frozen=True, kw_only=True):
     def __repr__(self) -> str:
         return f"Kit(role={self.role!r}, urls={self.urls!r})"
 
+    def get_site_url(self) -> str:
+        """Return the one URL in an agent's kit."""
+        return next(iter(self.urls.values()))
+
 
 def load_kit(path: str | os.PathLike[str]) -> Kit:
     return load_toml(Path(path).expanduser(), Kit)

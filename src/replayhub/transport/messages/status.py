@@ -44,6 +44,10 @@ class NodeStatus(msgspec.Struct, kw_only=True, tag_field="role"):
     output_bytes_per_second: float = 0.0  # Of the network. A site counts only what it prefetches.
     credential_expiry_time: Timestamp | None = None
 
+    @property
+    def is_catching_up(self) -> bool:
+        return self.state in {"starting", "recovering"}
+
 
 class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     outbox_count: int
