@@ -1,0 +1,36 @@
+# What the soak test found
+
+No test ran a node for more than a few minutes, so a slow leak could not show. `python -m benchmarks.soak` does;
+[Testing](../docs/testing.md#the-soak-test) has its load and its rule. The runs below are single runs on an 8-core
+virtual machine with one ext4 disk.
+
+## The rule
+
+Comparing the end of a run with its start would flag every warm-up: a hub's private memory rose from 165 to 254 MB in
+the first seven minutes. So the first third is ignored, and the medians of the other two are compared. The restart
+schedule repeats every 20 minutes, so that in an hour both thirds have the same faults. The tolerances were set before
+the first run.
+
+The rule has a floor. At 250 MB it allows 17 MB between thirds, so an hour's run passes a leak of under 50 MB an hour.
+Read the twelve windows as well as the verdict.
+
+## A leak in pyroaring
+
+The first run (`07727f3`, 20 minutes, 11,931 segments) failed on two figures: the private memory of both hubs that never
+restart, 258 to 276 MB and 239 to 258 MB. Every delivery check passed.
+
+| Guess | Measurement | Result |
+|---|---|---|
+| Python objects accumulate | `sys.getallocatedblocks()` stayed between 192,000 and 211,000 | Wrong |
+| The HTTP client's allocator retains buffers | Its region held 77, 73 and 80 MB at minutes 5, 11 and 16 | Wrong |
+| SQLite's page cache fills | The whole database had 0.8 MB | Wrong |
+| The glibc heap fragments | It grew from 27 to 43 MB in that period, but its free chunks held only 4 MB | Wrong |
+| Native code leaks | A walk of that heap found 112,720 live chunks of 224 bytes in a hub, and 21,098 in a site | Right |
+
+The chunks had the layout of a CRoaring 64-bit iterator without a value. A loop over 52 bitmap operations, each
+measured with `mallinfo2`, narrowed it down: pyroaring 1.2.0, the latest release, does not free a `BitMap64` iterator
+that yields nothing. That happens for an empty bitmap, and for `iter_equal_or_larger` past the maximum. A hub lost
+1.6 MB a minute, or 2.3 GB a day at this load. A site lost 0.3 MB a minute, which the rule did not flag.
+
+A guard at each loop would last until the next loop is written. Instead, `catalog/bitmap.py` overrides the two methods
+in a subclass, which the library's operations preserve, and ruff refuses any other import of pyroaring.
