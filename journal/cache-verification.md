@@ -10,7 +10,7 @@ evict idle pages after 30 s, a slow site's agent read 10 GB in each pull, and p9
 | Trust the file | Not built. A failed writeback would hand zeros to a learner. |
 | Hash at the first access to `arrays` | Not built. Every learner accesses them at once, so it only hides the cost from `pull`. |
 | Lock unseen segments in memory | Not built. It takes up to 15 GB from the learners, and needs a privilege. |
-| The site reads each file back once with `O_DIRECT`, 15 s after its arrival | Chosen. Until then, the agent's check applies. |
+| The site reads each file back once with `O_DIRECT`, 2 s after its arrival | Chosen. Until then, the agent's check applies. |
 
 **Cost.** The site reads as many bytes as it writes. The check is also weaker in one case: a block that was read back
 intact, and that changes on the disk within the next hour without any error, now reaches the agent. That was already so

@@ -24,7 +24,7 @@ MAX_ENTRY_COUNT = 100_000
 EVICTION_CANDIDATE_COUNT = 64
 DELETION_BATCH_SIZE = 256
 VERIFICATION_LIFETIME_SECONDS = 3600.0
-READ_BACK_DELAY_SECONDS = 15.0  # Lets a burst of downloads end first. Some hosts evict idle pages after 30 s.
+READ_BACK_DELAY_SECONDS = 2.0  # The read-back forces a disk write, which should not compete with the download.
 
 
 @dataclass(slots=True)
