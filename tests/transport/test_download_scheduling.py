@@ -1,6 +1,7 @@
 """The pacing of downloads on a model of a link, and the bound on cache fills (R18), in simulated time."""
 
 import asyncio
+import random
 from collections import Counter
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -22,8 +23,8 @@ PAYLOAD = memoryview(bytes(READ_CHUNK_BYTES))
 class ModelHub:
     """A scheduler that writes into the unbounded FIFO queue of a link."""
 
-    def __init__(self, link_rate=1e12, download_count=150):
-        self.scheduler = ChunkScheduler(lambda: download_count)
+    def __init__(self, link_rate=1e12, download_count=150, generator=None):
+        self.scheduler = ChunkScheduler(lambda: download_count, generator or Mock(uniform=lambda *_: 1))
         self.link_rate = link_rate
         self.sent_bytes = Counter()
         self.delays = []  # As probes observed them.
@@ -92,6 +93,15 @@ async def test_late_client_catches_up_by_a_bounded_credit():
     hub.start_downloads(["late"] * 4)
     await hub.measure_rate(5)
     assert hub.sent_bytes["late"] - hub.sent_bytes["early"] == pytest.approx(MAX_CREDIT_BYTES, rel=0.05)
+
+
+@run_simulated
+async def test_clients_that_start_together_progress_at_different_rates_and_stay_fair():
+    hub = ModelHub(generator=random.Random(0))
+    hub.start_downloads(map(str, range(20)), segment_bytes=10_000_000)
+    await asyncio.sleep(40)
+    assert len({byte_count % 10_000_000 for byte_count in hub.sent_bytes.values()}) > 10
+    assert list(hub.sent_bytes.values()) == pytest.approx([2 * INITIAL_BYTES_PER_SECOND] * 20, rel=0.2)
 
 
 @pytest.mark.parametrize(

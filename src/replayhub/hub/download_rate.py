@@ -24,7 +24,7 @@ DRAIN_SECONDS = 0.1  # The rate leaves room for the present queue to drain in ab
 GAIN = 0.02
 MIN_ERROR = -3.0
 SLOW_START_GAIN = 0.25
-SLOW_START_COUNT = 25  # After this many increases in succession, the estimate is far too low.
+SLOW_START_COUNT = 60  # After this many increases in succession, the estimate is far too low.
 MIN_UTILIZATION = 0.8
 
 

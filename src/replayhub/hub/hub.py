@@ -93,7 +93,7 @@ class Hub(Node):
         self.download_pool = create_pool("downloads", slot_count=48, client_slot_count=8, has_client_reservations=True)
         self.fill_pool = create_pool("cache fills", slot_count=8, client_slot_count=8)
         self.cache_filler = CacheFiller(self, self.fill_pool)
-        self.scheduler = ChunkScheduler(lambda: self.download_pool.active_count)
+        self.scheduler = ChunkScheduler(lambda: self.download_pool.active_count, environment.random)
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import heapq
+import random
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple, NoReturn
@@ -19,10 +20,12 @@ INITIAL_BYTES_PER_SECOND = 25e6
 MAX_BURST_SECONDS = 0.01
 MAX_CREDIT_BYTES = 64_000_000
 TURNS_PER_ITERATION = 4
+COST_FACTOR_RANGE = (0.75, 1.25)  # With equal costs, all downloads would end together and the next requests collide.
 
 
 class _Turn(NamedTuple):
     byte_count: int
+    cost_bytes: int
     granted: "asyncio.Future[None]"
 
 
@@ -33,10 +36,11 @@ class ChunkScheduler:
     uploads and be shared by TCP. A turn is not held while its bytes are written, so a stalled reader delays nobody.
     """
 
-    def __init__(self, count_downloads: Callable[[], int]) -> None:
+    def __init__(self, count_downloads: Callable[[], int], generator: random.Random) -> None:
         self.bytes_per_second = INITIAL_BYTES_PER_SECOND
         self.granted_bytes = 0
         self._count_downloads = count_downloads
+        self._generator = generator
         self._start_times: deque[float] = deque(maxlen=CONGESTED_DOWNLOAD_COUNT)
         self._upload_count = 0
         self._queues: dict[str, deque[_Turn]] = {}
@@ -47,12 +51,13 @@ class ChunkScheduler:
 
     def schedule_download(self, client: str, source: SegmentSource) -> SegmentSource:
         async def read_chunks(start: int, stop: int) -> AsyncIterator[Chunk]:
-            granted_stop = start + await self._wait_for_turn(client, stop - start)
+            cost_factor = self._generator.uniform(*COST_FACTOR_RANGE)
+            granted_stop = start + await self._wait_for_turn(client, stop - start, cost_factor)
             async for chunk in source.read_chunks(start, stop):
                 yield chunk
                 start += len(chunk)
                 while granted_stop <= start < stop:
-                    granted_stop += await self._wait_for_turn(client, stop - granted_stop)
+                    granted_stop += await self._wait_for_turn(client, stop - granted_stop, cost_factor)
 
         self._start_times.append(get_time())
         return source._replace(read_chunks=read_chunks)
@@ -74,7 +79,7 @@ class ChunkScheduler:
         has_recent = len(self._start_times) >= count and get_time() - self._start_times[-count] < RECENT_START_SECONDS
         return has_recent or self._count_downloads() >= count
 
-    async def _wait_for_turn(self, client: str, remaining_bytes: int) -> int:
+    async def _wait_for_turn(self, client: str, remaining_bytes: int, cost_factor: float) -> int:
         """Return how many bytes the download may send."""
         byte_count = min(READ_CHUNK_BYTES, remaining_bytes)
         if self._is_contended():
@@ -82,7 +87,7 @@ class ChunkScheduler:
                 # A client that waited for a disk or a peer catches up, but one that was idle cannot exclude the others.
                 served_bytes = max(self._served_bytes.get(client, 0), self._fair_share_bytes - MAX_CREDIT_BYTES)
                 heapq.heappush(self._ranking, (served_bytes, client))
-            turn = _Turn(byte_count, asyncio.get_running_loop().create_future())
+            turn = _Turn(byte_count, round(byte_count * cost_factor), asyncio.get_running_loop().create_future())
             self._queues.setdefault(client, deque()).append(turn)
             self._queued.notify()
             await turn.granted
@@ -103,7 +108,7 @@ class ChunkScheduler:
         served_bytes, client = heapq.heappop(self._ranking)
         self._fair_share_bytes = max(self._fair_share_bytes, served_bytes)
         turn = self._queues[client].popleft()
-        self._served_bytes[client] = served_bytes + turn.byte_count
+        self._served_bytes[client] = served_bytes + turn.cost_bytes
         if self._queues[client]:
             heapq.heappush(self._ranking, (self._served_bytes[client], client))
         else:
