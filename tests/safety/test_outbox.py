@@ -4,6 +4,7 @@ import pytest
 
 from replayhub import NotFoundError
 from replayhub.site.outbox_listing import PAGE_ENTRY_COUNT
+from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.safety import ListOutbox, SetSchema
 from tests.harness import create_arrays, publish_saved, run_cli, wait_until
 from tests.safety.test_schemas import COLUMNS, count_uploads, create_forbidden_arrays
@@ -58,6 +59,32 @@ def test_saved_and_partly_sent_segments_need_a_prune(start_network):
 
     network.heal_links()
     agent.publish(arrays, "liver").wait()
+
+
+def test_restored_outbox_omits_only_what_was_discarded_after_the_backup(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    site, agent, arrays = network.sites[0], network.open_agent("writer"), create_arrays()
+    isolate_site(network)
+    discard_entries(network, agent.publish(arrays, "liver").segment_id, expected_exit_code=0)
+    republished_id = agent.publish(arrays, "liver").segment_id
+    discarded_id = agent.publish(create_arrays(), "liver").segment_id
+    site.kill()
+    backup_path = site.back_up_data()
+    site.start()
+    wait_until(site.get_status)
+    discard_entries(network, discarded_id, expected_exit_code=1)
+    network.hubs[1].kill()  # The remaining hub takes the site's report, but cannot save a segment.
+    network.heal_links()
+    channel = network.create_site_channel(site, network.hubs[0])
+    wait_until(lambda: (report := channel.call(GetSiteReport())) and len(report.discards) == 2)
+
+    site.restore_data(backup_path)
+    network.hubs[1].restart()
+    site.restart()
+
+    wait_until(lambda: site.get_status().outbox_count == 0)
+    network.wait_until_listed([republished_id])
+    assert not any(node.find_segment_files(discarded_id) for node in network.nodes.values())
 
 
 def test_listing_says_why_an_entry_is_queued(start_network):

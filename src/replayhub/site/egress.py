@@ -14,9 +14,12 @@ from replayhub.site.outbox import Outbox
 from replayhub.store.chunks import ChunkReader
 from replayhub.transport.messages import safety
 from replayhub.transport.messages.base import Upload
+from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard
 from replayhub.transport.service import Principal
 
 logger = logging.getLogger(__name__)
+
+ID_PREFIX_LENGTH = 16
 
 
 class Egress:
@@ -68,17 +71,43 @@ class Egress:
                 self._outbox.changed.notify()
 
     async def handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
+        queued_ids, nonce = sorted(self._outbox.entries.keys() & request.ids), self._node.environment.create_nonce()
+        await self._record_discards([Discard(segment_id[:ID_PREFIX_LENGTH], nonce) for segment_id in queued_ids])
+        discarded_ids = await self._discard_entries(queued_ids)
+        recalled_ids = set(discarded_ids) - self.find_exposed(discarded_ids)
+        pruned_ids = self._node.catalog.look_up(request.ids).prunes.keys()
+        return safety.DiscardResult(discarded_ids, sorted(set(request.ids) - recalled_ids - pruned_ids))
+
+    def list_discards(self) -> list[Discard]:
+        return self._node.database.get_value("discards", list[Discard]) or []
+
+    async def repeat_discards(self, reported: list[Discard]) -> None:
+        """Keep a restored outbox from uploading what was discarded since its backup."""
+        known = set(self.list_discards())
+        # This disk has no record of these discards, so the site's user requested them after its publications.
+        later = [discard for discard in reported if discard not in known]
+        prefixes = {discard.id_prefix for discard in later}
+        await self._discard_entries([item for item in self._outbox.entries if item[:ID_PREFIX_LENGTH] in prefixes])
+        await self._record_discards(later)
+
+    async def _record_discards(self, discards: list[Discard]) -> None:
+        def append_discards(transaction: Transaction) -> None:
+            earlier = transaction.get_value("discards", list[Discard]) or []
+            transaction.set_value("discards", (earlier + discards)[-MAX_DISCARD_COUNT:])
+
+        if discards:
+            await self._node.database.write(append_discards)
+
+    async def _discard_entries(self, segment_ids: list[str]) -> list[str]:
         discarded_ids = []
-        for segment_id in filter(self._outbox.entries.__contains__, request.ids):
+        for segment_id in segment_ids:
             if await self._outbox.discard_entry(segment_id):
                 # From this step on no attempt can start, and every earlier one is in `_sent_ids` or in the catalog.
                 self._discarded_ids.add(segment_id)
                 self.held_ids.discard(segment_id)
                 discarded_ids.append(segment_id)
                 logger.warning("Segment %s was discarded from the outbox on request.", segment_id)
-        recalled_ids = set(discarded_ids) - self.find_exposed(discarded_ids)
-        pruned_ids = self._node.catalog.look_up(request.ids).prunes.keys()
-        return safety.DiscardResult(discarded_ids, sorted(set(request.ids) - recalled_ids - pruned_ids))
+        return discarded_ids
 
     def find_exposed(self, segment_ids: list[str]) -> set[str]:
         """Return those of `segment_ids` that may have reached a hub."""

@@ -9,6 +9,7 @@ from replayhub.node.base import Node
 from replayhub.node.hedging import run_hedged
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.cursors import Cursor, CursorStore
+from replayhub.site.egress import Egress
 from replayhub.site.mirror import CatalogMirror
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
@@ -24,12 +25,13 @@ def is_registered(node: Node) -> bool:
 
 
 class SiteRecovery:
-    def __init__(self, node: Node, cursors: CursorStore, mirror: CatalogMirror) -> None:
+    def __init__(self, node: Node, cursors: CursorStore, mirror: CatalogMirror, egress: Egress) -> None:
         self._node = node
         self._catalog = node.catalog
         self._links = node.links
         self._cursors = cursors
         self._mirror = mirror
+        self._egress = egress
         self._exchange_counts: dict[HubLink, int] = {}
 
     async def maintain_registration(self) -> None:
@@ -67,6 +69,7 @@ class SiteRecovery:
         # includes its registration: without one, it has handed out nothing.
         was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
         await self._restore_cursors(report, DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet())
+        await self._egress.repeat_discards(report.discards if report else [])
         await self._node.disk.finish_recovery(generation, report.recovery_count if report else 0)
 
     async def _restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:

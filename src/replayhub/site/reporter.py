@@ -8,6 +8,7 @@ from replayhub.concurrency import get_time
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
 from replayhub.site.cursors import CursorStore
+from replayhub.site.egress import Egress
 from replayhub.transport.messages.replication import SiteReport, StoreSiteReport
 from replayhub.transport.messages.status import SiteStatus
 
@@ -17,9 +18,10 @@ IDLE_INTERVAL_SECONDS = 60.0
 
 
 class Reporter:
-    def __init__(self, node: Node, cursors: CursorStore, get_status: Callable[[], SiteStatus]) -> None:
+    def __init__(self, node: Node, cursors: CursorStore, egress: Egress, get_status: Callable[[], SiteStatus]) -> None:
         self._node = node
         self._cursors = cursors
+        self._egress = egress
         self._get_status = get_status
         self._last_time = -math.inf
         self._last_commit_count = 0
@@ -37,6 +39,8 @@ class Reporter:
         self._last_time, self._last_commit_count = get_time(), node.database.commit_count
         self._last_participants = participants
         cursors = {name: export_dot_set(node.catalog, item.committed) for name, item in self._cursors.by_agent.items()}
-        report = SiteReport(self._get_status(), cursors, node.disk.recovery_count, node.disk.get_version())
+        report = SiteReport(
+            self._get_status(), cursors, node.disk.recovery_count, node.disk.get_version(), self._egress.list_discards()
+        )
         for hub_name, previous_disk in (await call_each(links, StoreSiteReport(report))).items():
             await node.disk.check_witness(previous_disk, hub_name)

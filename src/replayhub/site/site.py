@@ -66,8 +66,8 @@ class Site(Node):
         self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, self.outbox)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
-        self.recovery = SiteRecovery(self, self.cursors, self.mirror)
-        self.reporter = reporter.Reporter(self, self.cursors, self.get_status)
+        self.recovery = SiteRecovery(self, self.cursors, self.mirror, self.egress)
+        self.reporter = reporter.Reporter(self, self.cursors, self.egress, self.get_status)
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
         self.read_pool = AdmissionPool(
             "downloads", environment.random, slot_count=64, client_slot_count=64, client_queue_length=256

@@ -29,6 +29,12 @@ START_POLL_SECONDS = 0.005
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
 
 
+def _ignore_late_shutdown(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A server whose last connection ends after SHUTDOWN_TIMEOUT_SECONDS resolves an already cancelled future."""
+    if not isinstance(context.get("exception"), asyncio.InvalidStateError):
+        loop.default_exception_handler(context)
+
+
 class Endpoint:
     def __init__(self, host: str, port: int, certificate_path: Path, key_path: Path) -> None:
         """Check what Granian would report unclearly or not at all."""
@@ -62,6 +68,7 @@ class Endpoint:
         finally:
             await self._stop_servers(list(self._servers))
             await application.cancel_requests()
+            asyncio.get_running_loop().set_exception_handler(_ignore_late_shutdown)
 
     async def reload_certificate(self) -> None:
         """Give new connections the present certificate file. Requests in progress finish on the old servers."""

@@ -60,11 +60,22 @@ class RegisterSite(Request[Empty]):
     disk_generation: Count
 
 
+MAX_DISCARD_COUNT = 10_000
+
+
+class Discard(msgspec.Struct, array_like=True, frozen=True):
+    """The withdrawal of one publication from a site's outbox."""
+
+    id_prefix: Annotated[str, msgspec.Meta(max_length=16)]
+    nonce: int  # Distinguishes it from an earlier discard of the same segment.
+
+
 class SiteReport(msgspec.Struct):
     status: SiteStatus
     committed_cursors: dict[str, bytes]  # Portable dot sets by agent name.
     recovery_count: Count
     disk: DiskVersion
+    discards: Annotated[list[Discard], msgspec.Meta(max_length=MAX_DISCARD_COUNT)] = []
 
     @property
     def version(self) -> tuple[int, int]:
