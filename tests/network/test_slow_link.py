@@ -2,6 +2,9 @@
 
 import asyncio
 
+import pytest
+
+from replayhub.errors import UnreachableError
 from replayhub.transport import client
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.sync import Ping
@@ -26,7 +29,28 @@ def test_upload_does_not_time_out_while_buffers_drain(start_network, monkeypatch
     assert asyncio.run(send_segment()).status == "saved"
 
 
-def test_slow_upload_suspends_prefetch_but_not_pulls(start_network):
+def test_stalled_upload_on_a_fast_link_times_out_early(start_network, monkeypatch):
+    network = start_network(2, 1)
+    site_channel, segment = network.create_site_channel(network.sites[0], network.hubs[0]), create_segment(5_000_000)
+    upload, data = Upload(segment.id, segment.size, "uploader"), b"".join(segment.buffers)
+
+    async def generate_body(stall_seconds):
+        yield data[:-1]
+        await asyncio.sleep(stall_seconds)
+        yield data[-1:]
+
+    async def send_segments():
+        async with client.create_client(site_channel.kit.ca_certificate) as https:
+            channel = client.HttpsChannel(https, site_channel.url, lambda: site_channel.kit.token)
+            await channel.put_segment(upload, generate_body(0))
+            monkeypatch.setattr(client, "INACTIVITY_TIMEOUT_SECONDS", 0.5)
+            with pytest.raises(UnreachableError, match="did not answer in time"):
+                await channel.put_segment(upload, generate_body(25))  # An unmeasured link would get 100 s.
+
+    asyncio.run(send_segments())
+
+
+def test_slow_upload_suspends_prefetch_but_not_pulls_of_small_segments(start_network):
     network = start_network(2, 2, use_proxy=True)
     site, local_agent = network.sites[0], network.open_agent("local")
     remote_agent = network.open_agent("remote", "site-2")

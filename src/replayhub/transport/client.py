@@ -37,7 +37,8 @@ CONNECT_TIMEOUT = timedelta(seconds=10)
 IDLE_CONNECTION_TIMEOUT = timedelta(seconds=180)  # Below the server's, and below that of common firewalls.
 INACTIVITY_TIMEOUT_SECONDS = 30.0
 MAX_BUFFERED_BYTES = 20 * 1024 * 1024  # The send buffer of deploy/sysctl/, and the chunks that pyreqwest reads ahead.
-MIN_UPLOAD_BYTES_PER_SECOND = 50e3
+MIN_UPLOAD_BYTES_PER_SECOND = 50e3  # Assumed for a first upload, and for the retry after a timeout.
+MAX_SLOWDOWN_FACTOR = 4  # As many uploads of a site may share the link.
 DOWNLOAD_CHUNK_BYTES = 512 * 1024
 MESSAGE_CHUNK_BYTES = 64 * 1024
 
@@ -116,7 +117,8 @@ def _translate_client_errors(url: str) -> Iterator[None]:
 class _RequestBody:
     """Feeds chunks to pyreqwest, which would otherwise keep reading them after the request ended or was cancelled."""
 
-    def __init__(self, chunks: AsyncIterator[Chunk], inactivity: asyncio.Timeout) -> None:
+    def __init__(self, chunks: AsyncIterator[Chunk], inactivity: asyncio.Timeout, min_bytes_per_second: float) -> None:
+        self._min_bytes_per_second = min_bytes_per_second
         self._chunks = chunks
         self._inactivity = inactivity
         self._is_closed = False
@@ -135,7 +137,7 @@ class _RequestBody:
             raise StopAsyncIteration
         # No progress is visible while the buffers drain, which on a slow link takes longer than the timeout.
         self._read_bytes += len(chunk)
-        drain_seconds = min(self._read_bytes, MAX_BUFFERED_BYTES) / MIN_UPLOAD_BYTES_PER_SECOND
+        drain_seconds = min(self._read_bytes, MAX_BUFFERED_BYTES) / self._min_bytes_per_second
         self._inactivity.reschedule(get_time() + drain_seconds + INACTIVITY_TIMEOUT_SECONDS)
         return memoryview(chunk)
 
@@ -167,11 +169,12 @@ class HttpsChannel:
     async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult:
         headers, chunks = await ENCODER.encode_body(chunks, upload.size, self._upload_meter.is_slow)
         builder = self._build_request("PUT", upload.get_path()).headers(headers)
+        min_rate = max(MIN_UPLOAD_BYTES_PER_SECOND, self._upload_meter.min_bytes_per_second / MAX_SLOWDOWN_FACTOR)
         with self._upload_meter.measure_transfer() as transfer, _translate_client_errors(self._url):
             transfer.decoded_length = upload.size
             async with (
                 asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS) as inactivity,
-                contextlib.aclosing(_RequestBody(transfer.count_chunks(chunks), inactivity)) as request_body,
+                contextlib.aclosing(_RequestBody(transfer.count_chunks(chunks), inactivity, min_rate)) as request_body,
             ):
                 response = await builder.body_stream(request_body).build().send()
                 body = await response.bytes()

@@ -27,6 +27,7 @@ DECODED_CHUNK_BYTES = 512 * 1024
 SLOW_LINK_BYTES_PER_SECOND = 40_000_000
 MIN_MEASURED_BYTES = 4_000_000  # The duration of a smaller transfer is mostly latency.
 MEASURED_TRANSFER_COUNT = 4
+CLOCK_RESOLUTION_SECONDS = 0.001
 
 
 class Encoder:
@@ -127,11 +128,15 @@ class LinkMeter:
     """The wire throughput of the latest transfers in one direction of one link."""
 
     def __init__(self) -> None:
-        self._slow_flags: collections.deque[bool] = collections.deque(maxlen=MEASURED_TRANSFER_COUNT)
+        self._rates: collections.deque[float] = collections.deque(maxlen=MEASURED_TRANSFER_COUNT)
 
     @property
     def is_slow(self) -> bool:
-        return bool(self._slow_flags) and all(self._slow_flags)
+        return bool(self._rates) and max(self._rates) < SLOW_LINK_BYTES_PER_SECOND
+
+    @property
+    def min_bytes_per_second(self) -> float:
+        return min(self._rates, default=0.0)
 
     @contextlib.contextmanager
     def measure_transfer(self) -> Iterator[Transfer]:
@@ -139,7 +144,7 @@ class LinkMeter:
         try:
             yield transfer
         except UnreachableError:
-            self._slow_flags.clear()  # The retry is then uncompressed, in case a proxy refuses the encoding.
+            self._rates.clear()  # The retry is then uncompressed, in case a proxy refuses the encoding.
             raise
         if transfer.is_complete and transfer.decoded_length >= MIN_MEASURED_BYTES:
-            self._slow_flags.append(transfer.wire_bytes < SLOW_LINK_BYTES_PER_SECOND * (get_time() - start_time))
+            self._rates.append(transfer.wire_bytes / max(CLOCK_RESOLUTION_SECONDS, get_time() - start_time))
