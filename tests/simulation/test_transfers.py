@@ -5,20 +5,27 @@ import contextlib
 import functools
 import random
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from replayhub.concurrency import RateLimiter, get_time
+from replayhub.concurrency import RateLimiter, Signal, cancel_tasks, get_time
 from replayhub.errors import HashMismatchError, UnavailableError, UnreachableError
 from replayhub.node.fetcher import SegmentFetcher
+from replayhub.node.follower import CatalogFollower
 from replayhub.node.hedging import upload_hedged
+from replayhub.node.links import HubLink
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.segment.encoding import encode_segment
+from replayhub.site.mirror import CatalogMirror
+from replayhub.site.prefetch import Prefetcher
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.service import Download
+from tests.harness.scripted_world import run_script
 from tests.simulation.disk import Directory, Disk, SimulatedVolume
 from tests.simulation.loop import SimulatedLoop
 
@@ -52,12 +59,13 @@ def create_files():
     return SegmentFiles(SimulatedVolume(Disk(), Directory(), random.Random(1)), run_blocking)
 
 
-class FakeHub:
+class FakeHub(HubLink):
     """A link and its channel. `fault` applies from the middle of the segment."""
 
     def __init__(self, name, limiter):
-        self.name, self.channel, self.is_up = name, self, True
-        self.last_contact_time = None
+        super().__init__(Mock(create_channel=lambda _url: self), SimpleNamespace(name=name, url=name), Signal())
+        self.is_up = True
+        self.uploads = []
         self.data = DATA
         self.fault = None
         self.transferred_bytes = 0
@@ -67,7 +75,8 @@ class FakeHub:
     async def call(self, request, _timeout_seconds):
         self.requests.append(request)
 
-    async def put_segment(self, _upload, chunks):
+    async def put_segment(self, upload, chunks):
+        self.uploads.append(upload)
         assert b"".join([chunk async for chunk in self._transfer_chunks(chunks, 0)]) == DATA
 
     @contextlib.asynccontextmanager
@@ -91,18 +100,18 @@ class FakeSite:
     def __init__(self, megabits_per_second):
         limiter = RateLimiter(megabits_per_second * 1e6 / 8)
         self.hubs = [FakeHub(f"hub-{index}", limiter) for index in range(3)]
-        self._monitor = ThroughputMonitor()
+        self.monitor = ThroughputMonitor()
 
     def get_transferred_bytes(self):
         return sum(hub.transferred_bytes for hub in self.hubs)
 
     async def upload_segment(self):
-        await upload_hedged(Upload(SEGMENT.id, SIZE), read_chunks, self.hubs.copy, self._monitor)
+        await upload_hedged(Upload(SEGMENT.id, SIZE), read_chunks, self.hubs.copy, self.monitor)
 
-    async def download_segment(self, should_suspend=None):
+    async def download_segment(self, should_suspend=lambda: False):
         cache = SegmentCache(create_files(), lambda: 10**9, lambda _segment_id: None)
         catalog = SimpleNamespace(get_add=lambda _segment_id: SEGMENT)
-        fetcher = SegmentFetcher(catalog, cache, self._monitor, lambda _segment_id: self.hubs, asyncio.create_task)
+        fetcher = SegmentFetcher(catalog, cache, self.monitor, lambda _segment_id: self.hubs, asyncio.create_task)
         await fetcher.fetch_segment(SEGMENT.id, should_suspend)
         assert cache.files.volume.open_file(SEGMENT.id).read(0, 2 * SIZE) == DATA
 
@@ -179,6 +188,79 @@ async def test_hedges_stop_when_the_first_hub_recovers():
     site.hubs[0].is_up = True
     await upload
     assert SIZE < site.get_transferred_bytes() < 1.1 * SIZE
+
+
+@run_simulated
+async def test_overtaken_hub_is_named_in_the_hedge_and_demoted_for_doubling_periods():
+    site = FakeSite(1000)
+    await site.upload_segment()
+    site.hubs[0].fault = "slow"
+    for demotion_seconds in (10, 20):
+        await site.upload_segment()
+        await asyncio.sleep(demotion_seconds - 1)
+        assert [hub.is_demoted for hub in site.hubs] == [True, False, False]
+        await asyncio.sleep(2)
+        assert not site.hubs[0].is_demoted
+    assert [upload.slow_hub for upload in site.hubs[1].uploads] == ["hub-0"] * 2
+
+
+@pytest.mark.parametrize("is_named_by_site", [False, True])
+def test_second_copy_avoids_a_slow_hub(is_named_by_site):
+    async def run_scenario(world):
+        first_hub, slow_hub, other_hub = world.hubs
+        first_hub.node.links.get_link(slow_hub.name).record_upload(is_overtaken=not is_named_by_site)
+        for index in range(8):
+            upload = replace(world.create_upload(index), slow_hub=slow_hub.name if is_named_by_site else None)
+            await world.create_channel(first_hub, world.sites[0].name).put_segment(upload, world.read_chunks(upload))
+            assert world.list_holders(upload.id) == [first_hub, other_hub]
+
+    run_script(run_scenario)
+
+
+@run_simulated
+async def test_uploads_go_to_the_nearest_standby_while_the_preferred_hub_is_demoted():
+    preferred, distant, near = hubs = FakeSite(1000).hubs
+    distant.round_trip_samples.append(0.07)
+    near.round_trip_samples.extend([0.02, 0.5])
+    mirror = CatalogMirror(Mock(links=Mock(list_reachable=hubs.copy)), preferred.name)
+    assert mirror.rank_hubs(by_distance=True) == [preferred, near, distant]
+    preferred.record_upload(is_overtaken=True)
+    assert mirror.rank_hubs(by_distance=True) == [near, distant, preferred]
+
+
+@pytest.mark.parametrize(("fault", "expected_counts"), [(None, range(1, 2)), ("frozen", range(20, 30))])
+@run_simulated
+async def test_pings_overlap_unless_a_slow_transfer_is_progressing(fault, expected_counts):
+    site, pings = FakeSite(1000 if fault else 4), []
+    site.hubs, silent_hub = site.hubs[:1], site.hubs[1]
+    site.hubs[0].fault = fault
+
+    async def drop_request(request, timeout_seconds):
+        pings.append(request)
+        await asyncio.sleep(timeout_seconds)
+        raise UnreachableError("Timeout.")
+
+    silent_hub.call = drop_request
+    upload = asyncio.create_task(site.upload_segment())
+    await asyncio.sleep(10)
+    poll = Mock(side_effect=UnreachableError("Timeout."))
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(CatalogFollower(None, None).follow_hub(silent_hub, poll, site.monitor.is_saturated), 10)
+    assert len(pings) in expected_counts
+    await cancel_tasks([upload])
+
+
+@pytest.mark.parametrize(
+    ("size", "upload_start_time", "expected"), [(SIZE, 1, True), (SIZE, 60, False), (100_000, 1, False)]
+)
+@run_simulated
+async def test_slow_pull_waits_only_for_the_uploads_of_its_round(size, upload_start_time, expected):
+    node = Mock(throughput=ThroughputMonitor(), fetcher=AsyncMock())
+    prefetcher = Prefetcher(node, None, None, SimpleNamespace(changed=Signal(), entries={}), None)
+    prefetcher.request_download(0, SimpleNamespace(id=SEGMENT.id, size=size))
+    await prefetcher.serve_demand(lambda max_start_time: upload_start_time < max_start_time)
+    _, should_suspend = node.fetcher.fetch_segment.call_args.args
+    assert should_suspend() == expected
 
 
 @run_simulated

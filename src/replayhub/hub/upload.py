@@ -26,7 +26,7 @@ class UploadReceiver:
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
         async with self._replicas.create_incoming(upload) as incoming:
-            if not self._list_peers(upload.id):
+            if not self._list_peers(upload):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
             local_write = self._replicas.store_replica(incoming, upload, chunks)
             await gather_all(local_write, self._forward_segment(incoming, upload))
@@ -44,7 +44,8 @@ class UploadReceiver:
     async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
         second_copy = msgspec.structs.replace(upload, is_replica=True)
         with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
-            await upload_hedged(second_copy, follow_chunks, lambda: self._list_peers(upload.id), self._node.throughput)
+            await upload_hedged(second_copy, follow_chunks, lambda: self._list_peers(upload), self._node.throughput)
 
-    def _list_peers(self, segment_id: str) -> list[HubLink]:
-        return [link for link in self._node.list_sources(segment_id) if link.is_accepting]
+    def _list_peers(self, upload: Upload) -> list[HubLink]:
+        links = [link for link in self._node.list_sources(upload.id) if link.is_accepting]
+        return sorted(links, key=lambda link: link.is_demoted or link.name == upload.slow_hub)

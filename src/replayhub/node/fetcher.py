@@ -45,7 +45,7 @@ class _PartialDownload:
     """The bytes received so far. Every hub has the same bytes for an ID, so any hub can supply the remainder."""
 
     id: str
-    should_suspend: Callable[[], bool] | None
+    suspension_conditions: list[Callable[[], bool]] = field(default_factory=list)  # One for each caller.
     incoming: IncomingSegment | None = None
     senders: dict[HubLink, None] = field(default_factory=dict)
     resources: contextlib.AsyncExitStack = field(default_factory=contextlib.AsyncExitStack)
@@ -56,7 +56,7 @@ class _PartialDownload:
 
     @property
     def is_suspended(self) -> bool:
-        return self.should_suspend is not None and self.should_suspend()
+        return all(should_suspend() for should_suspend in self.suspension_conditions)
 
     async def reset(self) -> None:
         self.incoming, self.senders = None, {}
@@ -83,10 +83,10 @@ class SegmentFetcher:
         self._downloads: dict[str, tuple[_PartialDownload, asyncio.Task[ReplayHubError | None]]] = {}
         self._changed = Signal()
 
-    async def fetch_segment(self, segment_id: str, should_suspend: Callable[[], bool] | None = None) -> None:
+    async def fetch_segment(self, segment_id: str, should_suspend: Callable[[], bool] = lambda: False) -> None:
         """Return once the cache holds the verified segment. A cancelled caller leaves the download running.
 
-        The download is suspended while `should_suspend` returns True, unless a caller without one has joined it.
+        The download is suspended while the `should_suspend` of every caller returns True.
         """
         if not self._cache.is_ready(segment_id):
             _, task = self._start_download(segment_id, should_suspend)
@@ -104,17 +104,16 @@ class SegmentFetcher:
         return partial.incoming
 
     def _start_download(
-        self, segment_id: str, should_suspend: Callable[[], bool] | None = None
+        self, segment_id: str, should_suspend: Callable[[], bool] = lambda: False
     ) -> tuple[_PartialDownload, "asyncio.Task[ReplayHubError | None]"]:
         if segment_id not in self._downloads:
-            partial = _PartialDownload(segment_id, should_suspend)
+            partial = _PartialDownload(segment_id)
             task = self._start_task(self._fill_cache(partial))
             task.add_done_callback(lambda _task: self._changed.notify())
             self._downloads[segment_id] = partial, task
-        elif should_suspend is None:
-            partial, _ = self._downloads[segment_id]
-            partial.should_suspend = None
-        return self._downloads[segment_id]
+        partial, task = self._downloads[segment_id]
+        partial.suspension_conditions.append(should_suspend)
+        return partial, task
 
     async def _fill_cache(self, partial: _PartialDownload) -> ReplayHubError | None:
         add = None

@@ -13,7 +13,7 @@ from typing import NoReturn
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Run
-from replayhub.concurrency import cancel_tasks
+from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ConfigurationError, ReplayHubError, UnreachableError
 from replayhub.node.links import CompletedSync, HubLink
 from replayhub.transport.messages.sync import HubState, Ping, Sync
@@ -24,6 +24,7 @@ MAX_RESPONSE_TIMEOUT_SECONDS = 30.0
 RECONNECT_INTERVAL_SECONDS = 0.4
 PING_TIMEOUT_SECONDS = (2.0, 2.0, 2.0, 2.0, 8.0)
 SYNC_ID_LIMIT = 4096
+EXCHANGES_PER_ROUND_TRIP_SAMPLE = 32
 
 
 class CatalogFollower:
@@ -33,7 +34,12 @@ class CatalogFollower:
         self._get_own_state = get_own_state
         self._timeouts: dict[str, float] = {}
 
-    async def follow_hub(self, link: HubLink, poll: Callable[[HubLink], Awaitable[object]]) -> NoReturn:
+    async def follow_hub(
+        self,
+        link: HubLink,
+        poll: Callable[[HubLink], Awaitable[object]],
+        is_saturated: Callable[[], bool] = lambda: False,
+    ) -> NoReturn:
         """Call `poll` repeatedly, and reconnect after each failure."""
         while True:
             try:
@@ -45,7 +51,7 @@ class CatalogFollower:
                 if isinstance(error, UnreachableError):
                     # Where pings succeed and exchanges keep timing out, the link is slow rather than broken.
                     self._timeouts[link.name] = min(MAX_RESPONSE_TIMEOUT_SECONDS, 2 * self._get_timeout(link))
-                    await _wait_until_reachable(link)
+                    await _wait_until_reachable(link, is_saturated)
                 else:
                     await asyncio.sleep(RECONNECT_INTERVAL_SECONDS)
 
@@ -58,16 +64,21 @@ class CatalogFollower:
         """Offer `runs`, merge one batch of the hub's records, and return whether this node has caught up with it."""
         link.exchange_count += 1
         exchange_number, session = link.exchange_count, link.session
+        if not link.is_up or exchange_number % EXCHANGES_PER_ROUND_TRIP_SAMPLE == 2:  # The first has a handshake.
+            wait_seconds = 0.0
         request = Sync(
             summary=self._catalog.vector.summarize(in_full=link.needs_full_vector),
             id_limit=id_limit,
-            wait_seconds=wait_seconds if link.is_up else 0.0,
+            wait_seconds=wait_seconds,
             witnessed_disk=link.witnessed_disk,
             sender=self._get_own_state(),
             runs=list(runs),
             session=link.remote_session,
         )
-        response = await link.channel.call(request, request.wait_seconds + self._get_timeout(link))
+        start_time = get_time()
+        response = await link.channel.call(request, wait_seconds + self._get_timeout(link))
+        if not wait_seconds:
+            link.round_trip_samples.append(get_time() - start_time)
         if response.hub.name != link.name:
             raise ConfigurationError(f"{link.url} should be hub {link.name}, but hub {response.hub.name} answered.")
         if link.session != session:
@@ -89,8 +100,11 @@ class CatalogFollower:
         return response.is_complete
 
 
-async def _wait_until_reachable(link: HubLink) -> None:
-    """Start pings at a fixed interval without waiting for earlier ones, whose packets may have been dropped."""
+async def _wait_until_reachable(link: HubLink, is_saturated: Callable[[], bool]) -> None:
+    """Start pings at a fixed interval without waiting for earlier ones, whose packets may have been dropped.
+
+    While this node's link `is_saturated`, they are more likely queued, and each further ping would open a connection.
+    """
     answered = asyncio.Event()
 
     async def ping_hub(timeout_seconds: float) -> None:
@@ -104,7 +118,11 @@ async def _wait_until_reachable(link: HubLink) -> None:
     pings: list[asyncio.Task[None]] = []
     try:
         for timeout_seconds in itertools.cycle(PING_TIMEOUT_SECONDS):
-            pings = [*(ping for ping in pings if not ping.done()), asyncio.create_task(ping_hub(timeout_seconds))]
+            pings = [ping for ping in pings if not ping.done()]
+            if not is_saturated():
+                pings.append(asyncio.create_task(ping_hub(timeout_seconds)))
+            elif not pings:
+                pings.append(asyncio.create_task(ping_hub(MAX_RESPONSE_TIMEOUT_SECONDS)))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(RECONNECT_INTERVAL_SECONDS):
                     await answered.wait()

@@ -6,6 +6,8 @@ from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
+import msgspec
+
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import NotFoundError, ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.links import HubLink
@@ -88,12 +90,16 @@ async def upload_hedged(
 
     async def send_segment(link: HubLink) -> None:
         untried.remove(link)
+        overdue_links = list(deadlines)
+        request = msgspec.structs.replace(upload, slow_hub=overdue_links[0].name if overdue_links else None)
         with monitor.track_transfer(link, upload.size) as deadlines[link]:
             try:
                 async with contextlib.aclosing(generate_body(deadlines[link])) as body:
-                    await link.channel.put_segment(upload, body)
+                    await link.channel.put_segment(request, body)
             finally:
                 del deadlines[link]
+        for competitor in (link, *filter(deadlines.__contains__, overdue_links)):
+            competitor.record_upload(is_overtaken=competitor is not link)
 
     def may_hedge() -> bool:
         is_stuck = deadlines and all(deadline.is_expired and _is_silent(link) for link, deadline in deadlines.items())

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, NamedTuple, NoReturn
 
@@ -16,6 +18,10 @@ from replayhub.transport.messages.sync import DiskVersion, HubState
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
+
+ROUND_TRIP_SAMPLE_COUNT = 5
+FIRST_DEMOTION_SECONDS = 10.0
+MAX_DEMOTION_SECONDS = 160.0
 
 
 class CompletedSync(NamedTuple):
@@ -35,6 +41,7 @@ class HubLink:
         self.state: HubState | None = None
         self.heads: Heads | None = None  # A vector that the hub's present process has reached.
         self.last_contact_time: float | None = None
+        self.round_trip_samples: deque[float] = deque(maxlen=ROUND_TRIP_SAMPLE_COUNT)
         self.exchange_count = 0
         self.completed_sync: CompletedSync | None = None
         self.needs_full_vector = False
@@ -43,12 +50,32 @@ class HubLink:
         # session in which they were requested, so nothing that a wiped hub sent earlier can arrive after its recovery.
         self.session = environment.create_nonce()
         self.remote_session = 0  # The hub's `session` for this node.
+        self._demotion_seconds = FIRST_DEMOTION_SECONDS
+        self._demotion_end_time = -math.inf
         self._create_nonce = environment.create_nonce
         self._changed = changed
 
     @property
     def is_accepting(self) -> bool:
         return self.is_up and self.state is not None and self.state.is_accepting
+
+    @property
+    def round_trip_seconds(self) -> float:
+        """The shortest recent round trip, which excludes handshakes and queues."""
+        return min(self.round_trip_samples, default=0.0)
+
+    @property
+    def is_demoted(self) -> bool:
+        """Whether to try the other hubs first. A hub with a slow disk still answers syncs, so `is_up` misses it."""
+        return get_time() < self._demotion_end_time
+
+    def record_upload(self, *, is_overtaken: bool) -> None:
+        if not is_overtaken:
+            self._demotion_seconds = FIRST_DEMOTION_SECONDS
+        elif not self.is_demoted:
+            self._demotion_end_time = get_time() + self._demotion_seconds
+            self._demotion_seconds = min(MAX_DEMOTION_SECONDS, 2 * self._demotion_seconds)
+            self._changed.notify()
 
     def get_sync_after(self, exchange_count: int) -> CompletedSync | None:
         """Return the latest completed sync, if it started after `exchange_count` was read from this link."""

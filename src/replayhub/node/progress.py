@@ -16,6 +16,8 @@ BUFFERED_BYTES = 4 * 1024 * 1024  # Socket buffers make progress visible only in
 INITIAL_BYTES_PER_SECOND = 500e3  # Pessimistic: a needless hedge costs most on the slowest links.
 MIN_SAMPLE_BYTES = 1_000_000  # Smaller transfers measure latency.
 SAMPLE_COUNT = 9
+SLOW_TRANSFER_SECONDS = 5.0
+SATURATION_SECONDS = 30.0  # On a slow link, a send buffer can hide an upload's progress for this long.
 
 
 class ThroughputMonitor:
@@ -23,6 +25,14 @@ class ThroughputMonitor:
         self.active_count = 0
         self._prior = prior  # Supplies the samples until this monitor has its own.
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
+        self._saturation_end_time = -math.inf
+
+    def is_saturated(self) -> bool:
+        """Return whether a slow transfer has progressed recently. A stalled one does not occupy the link."""
+        return get_time() < self._saturation_end_time
+
+    def record_slow_progress(self) -> None:
+        (self._prior or self)._saturation_end_time = get_time() + SATURATION_SECONDS
 
     def get_samples(self) -> deque[float]:
         """Return the seconds per byte of the latest transfers."""
@@ -56,6 +66,7 @@ class ProgressDeadline:
         self._monitor = monitor
         self._link = link
         self._size = size
+        self._start_time = get_time()
         self.transferred_bytes = 0
         self._end_time = math.inf
         self.record_progress(0)
@@ -71,6 +82,8 @@ class ProgressDeadline:
 
     def record_progress(self, byte_count: int) -> None:
         self.transferred_bytes += byte_count
+        if get_time() - self._start_time > SLOW_TRANSFER_SECONDS:
+            self._monitor.record_slow_progress()
         stall_time = get_time() + STALL_SECONDS + self._get_allowed_seconds(min(self._size, BUFFERED_BYTES))
         if self.transferred_bytes < self._size:
             self._end_time = min(stall_time, self._end_time + self._get_allowed_seconds(byte_count))

@@ -17,6 +17,7 @@ BATCHING_DELAY_SECONDS = 0.05
 STANDBY_POLL_SECONDS = (2.0, 3.0)
 CATCH_UP_POLL_SECONDS = 0.25
 CATCH_UP_ID_LIMIT = 64
+DISTANCE_STEP_SECONDS = 0.02  # Smaller differences are mostly noise.
 
 
 class CatalogMirror:
@@ -25,18 +26,22 @@ class CatalogMirror:
         self._node = node
         self._preferred_hub = preferred_hub
 
-    def rank_hubs(self) -> list[HubLink]:
-        """Return the reachable hubs, best first. Sites order the standbys differently, which spreads a failover."""
+    def rank_hubs(self, *, by_distance: bool = False) -> list[HubLink]:
+        """Return the reachable hubs, best first. Sites order the standbys differently, which spreads a failover.
 
-        def get_rank(link: HubLink) -> tuple[bool, bool, bytes]:
+        `by_distance` puts the nearest standby first. That suits uploads, which are urgent and a small part of the load.
+        """
+
+        def get_rank(link: HubLink) -> tuple[bool, bool, bool, int, bytes]:
             is_isolated = not (link.state and link.state.has_peer)
             tiebreak = blake3(f"{self._node.name}/{link.name}".encode()).digest(8)
-            return is_isolated, link.name != self._preferred_hub, tiebreak
+            distance = int(link.round_trip_seconds / DISTANCE_STEP_SECONDS) if by_distance else 0
+            return is_isolated, link.is_demoted, link.name != self._preferred_hub, distance, tiebreak
 
         return sorted(self._node.links.list_reachable(), key=get_rank)
 
     async def maintain_link(self, link: HubLink) -> None:
-        await self._node.follower.follow_hub(link, self._poll_hub)
+        await self._node.follower.follow_hub(link, self._poll_hub, self._node.throughput.is_saturated)
 
     async def _poll_hub(self, link: HubLink) -> None:
         follower, changed = self._node.follower, self._node.links.changed

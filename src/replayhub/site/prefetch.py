@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from replayhub.catalog.records import Add
 from replayhub.concurrency import Signal, get_time
 from replayhub.errors import ReplayHubError, UnavailableError
 from replayhub.node.base import Node
+from replayhub.node.progress import SLOW_TRANSFER_SECONDS
 from replayhub.site.balanced_queue import BalancedQueue
 from replayhub.site.cursors import CursorStore
 from replayhub.site.mirror import CatalogMirror
@@ -85,26 +87,30 @@ class Prefetcher:
         lacking = (recent - cursor.delivered.get_scanned() for cursor in self._cursors.by_agent.values())
         return BitMap64().union(*lacking)
 
-    async def serve_demand(self) -> None:
+    async def serve_demand(self, has_slow_upload: Callable[[float], bool]) -> None:
+        """Download for a pull. A slow download waits for the uploads of its round; later ones cannot starve it."""
         await self._queued.wait_until(lambda: self._demands)
         job = self._demands.pop(segment_id := next(iter(self._demands)))
         self._active_demands.add(segment_id)
+        is_slow = self._node.throughput.estimate_seconds(job.add.size) > SLOW_TRANSFER_SECONDS
+        max_start_time = get_time() + SLOW_TRANSFER_SECONDS
         try:
-            await self._download(job)
+            await self._download(job, lambda: is_slow and has_slow_upload(max_start_time))
         finally:
             self._active_demands.remove(segment_id)
 
-    async def prefetch_next(self, should_suspend: Callable[[], bool]) -> None:
+    async def prefetch_next(self, has_slow_upload: Callable[[float], bool]) -> None:
         await self._queued.wait_until(lambda: self.queue)
         if not self._mirror.rank_hubs() or not self._node.cache.has_room_for(self.queue.peek().add.size):
             await asyncio.sleep(RETRY_SECONDS)  # Evicting an unread segment would only mean downloading it twice.
             return
         job = self.queue.pop()
-        if not await self._download(job, should_suspend) and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
+        is_finished = await self._download(job, lambda: has_slow_upload(math.inf))
+        if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
             await asyncio.sleep(RETRY_SECONDS)
             self.queue.push(job.add.task, job.add.site, job._replace(attempt_count=job.attempt_count + 1))
 
-    async def _download(self, job: Job, should_suspend: Callable[[], bool] | None = None) -> bool:
+    async def _download(self, job: Job, should_suspend: Callable[[], bool]) -> bool:
         """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
         segment_id = job.add.id
         await self._outbox.changed.wait_until(lambda: segment_id not in self._outbox.entries, OWN_UPLOAD_WAIT_SECONDS)

@@ -60,7 +60,7 @@ class Site(Node):
         self.mirror = CatalogMirror(self, options.preferred_hub)
         self.outbox = Outbox(self, options.outbox_bytes)
         self.egress = Egress(self, self.outbox)
-        self.uploader = Uploader(self, self.outbox, self.egress)
+        self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.cursors = CursorStore(self.database)
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
         self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
@@ -113,9 +113,12 @@ class Site(Node):
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
             *(repeat_forever(self.uploader.upload_arrival) for _ in range(ARRIVAL_CONCURRENCY)),
-            *(repeat_forever(self.prefetcher.serve_demand) for _ in range(prefetch.DEMAND_CONCURRENCY)),
+            *(
+                repeat_forever(lambda: self.prefetcher.serve_demand(self.uploader.has_slow_upload))
+                for _ in range(prefetch.DEMAND_CONCURRENCY)
+            ),
             *(  # Uploads have priority: their TCP acknowledgements queue behind the downloads.
-                repeat_forever(lambda: self.prefetcher.prefetch_next(should_suspend=self.uploader.has_slow_upload))
+                repeat_forever(lambda: self.prefetcher.prefetch_next(self.uploader.has_slow_upload))
                 for _ in range(prefetch.PREFETCH_CONCURRENCY)
             ),
         ]

@@ -10,8 +10,9 @@ from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableErro
 from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
-from replayhub.node.progress import ThroughputMonitor
+from replayhub.node.progress import SLOW_TRANSFER_SECONDS, ThroughputMonitor
 from replayhub.site.egress import Egress
+from replayhub.site.mirror import CatalogMirror
 from replayhub.site.outbox import Outbox, OutboxEntry
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader
 from replayhub.store.incoming import IncomingSegment
@@ -24,7 +25,6 @@ UPLOAD_CONCURRENCY = 4
 ARRIVAL_CONCURRENCY = 4  # Separate workers, so that an agent that stalls while it sends cannot block the queue.
 FIRST_RETRY_SECONDS = 0.1
 MAX_RETRY_SECONDS = 3.0
-SLOW_UPLOAD_SECONDS = 5.0
 
 
 def _describe_unusable_hub(link: HubLink) -> str:
@@ -38,7 +38,8 @@ def _describe_unusable_hub(link: HubLink) -> str:
 
 
 class Uploader:
-    def __init__(self, node: Node, outbox: Outbox, egress: Egress) -> None:
+    def __init__(self, node: Node, outbox: Outbox, egress: Egress, mirror: CatalogMirror) -> None:
+        self._mirror = mirror
         self._egress = egress
         self._node = node
         self._outbox = outbox
@@ -47,8 +48,9 @@ class Uploader:
         self._start_times: dict[str, float] = {}
         self._retry_seconds = FIRST_RETRY_SECONDS
 
-    def has_slow_upload(self) -> bool:
-        return any(get_time() - start_time > SLOW_UPLOAD_SECONDS for start_time in self._start_times.values())
+    def has_slow_upload(self, max_start_time: float) -> bool:
+        max_start_time = min(max_start_time, get_time() - SLOW_TRANSFER_SECONDS)
+        return any(start_time < max_start_time for start_time in self._start_times.values())
 
     def describe_delay(self, entry: OutboxEntry) -> str:
         """Return why an entry that the schemas allow is not saved yet."""
@@ -69,8 +71,8 @@ class Uploader:
             return None
         return next((incoming for incoming in self._outbox.arrivals if incoming.id not in self._active_ids), None)
 
-    def _list_hubs(self, segment_id: str) -> list[HubLink]:
-        links = filter(self._egress.may_upload_to, self._node.list_sources(segment_id))
+    def _list_hubs(self, _segment_id: str) -> list[HubLink]:
+        links = filter(self._egress.may_upload_to, self._mirror.rank_hubs(by_distance=True))
         return [link for link in links if link.is_accepting and link.state and link.state.has_peer]
 
     async def upload_next(self) -> None:

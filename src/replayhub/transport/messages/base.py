@@ -76,9 +76,11 @@ class Upload(msgspec.Struct, frozen=True):
     agent: Name = "unknown"
     site: Name = "unknown"  # Believed only from a hub. A site is identified by its token.
     is_replica: bool = False
+    slow_hub: Name | None = None  # The hub that this upload hedges against, and the last choice for its second copy.
 
     def get_path(self) -> str:
-        query = urllib.parse.urlencode({"agent": self.agent, "site": self.site})
+        fields = {"agent": self.agent, "site": self.site, "slow_hub": self.slow_hub}
+        query = urllib.parse.urlencode({name: value for name, value in fields.items() if value is not None})
         return f"{REPLICAS_PATH if self.is_replica else SEGMENTS_PATH}{self.id}?{query}"
 
 
