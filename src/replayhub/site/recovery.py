@@ -5,6 +5,7 @@ from dataclasses import replace
 from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.catalog.settings import SiteRegistration
 from replayhub.catalog.vectors import covers
+from replayhub.errors import UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import run_hedged
 from replayhub.node.links import HubLink, call_each
@@ -63,7 +64,9 @@ class SiteRecovery:
         await self._links.changed.wait_until(lambda: len(self.list_awaited_hubs()) <= 1 or links != list(self._links))
         if links != list(self._links) or self._catalog.has_damaged_settings:
             return  # A hub that left may have passed its records to hubs that were already read.
-        reports = await call_each(self._links.list_reachable(), GetSiteReport())
+        reports = await call_each((link for link in links if link.error is None), GetSiteReport())
+        if len(reports) < len(links) - 1:
+            raise UnavailableError(f"Only {len(reports)} of {len(links)} hubs returned this site's last report.")
         report = max(filter(None, reports.values()), key=lambda report: report.version, default=None)
         # Every record that this site ever showed was stored on two hubs, so on at least one of those just read. That
         # includes its registration: without one, it has handed out nothing.
