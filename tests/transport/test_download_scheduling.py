@@ -13,7 +13,12 @@ from replayhub.errors import OverloadedError, UnreachableError
 from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.download_rate import DownloadRateController
 from replayhub.store.files import READ_CHUNK_BYTES
-from replayhub.transport.chunk_scheduler import INITIAL_BYTES_PER_SECOND, MAX_CREDIT_BYTES, ChunkScheduler
+from replayhub.transport.chunk_scheduler import (
+    CONTENTION_HOLD_SECONDS,
+    INITIAL_BYTES_PER_SECOND,
+    MAX_CREDIT_BYTES,
+    ChunkScheduler,
+)
 from replayhub.transport.service import SegmentSource
 from tests.transport.test_admission import create_pool, run_simulated
 
@@ -119,10 +124,21 @@ async def test_downloads_are_paced_only_under_contention(download_count, segment
     hub = ModelHub(download_count=download_count)
     hub.start_downloads("a", segment_bytes, write_seconds=0.001)
     measurement = asyncio.create_task(hub.measure_rate(0.9, warm_up_seconds=0.1))
-    with hub.scheduler.prioritize_upload():
-        await asyncio.sleep(upload_seconds)
+    if upload_seconds:
+        with hub.scheduler.prioritize_upload():
+            await asyncio.sleep(upload_seconds)
     expected_rate = INITIAL_BYTES_PER_SECOND if is_paced else READ_CHUNK_BYTES / 0.001
     assert await measurement == pytest.approx(expected_rate, rel=0.02)
+
+
+@run_simulated
+async def test_pacing_continues_briefly_after_an_upload():
+    hub = ModelHub(download_count=7)
+    hub.start_downloads("a", 10**10, write_seconds=0.001)
+    with hub.scheduler.prioritize_upload():
+        await asyncio.sleep(0.1)
+    assert await hub.measure_rate(CONTENTION_HOLD_SECONDS - 0.1) == pytest.approx(INITIAL_BYTES_PER_SECOND, rel=0.02)
+    assert await hub.measure_rate(0.1, warm_up_seconds=0.2) == pytest.approx(READ_CHUNK_BYTES / 0.001, rel=0.02)
 
 
 @pytest.mark.parametrize("round_trip_seconds", [0.001, 0.06])

@@ -16,6 +16,7 @@ from replayhub.transport.service import SegmentSource
 CONGESTED_DOWNLOAD_COUNT = 32  # More than the prefetching of a hub's own sites keeps in progress.
 COMPETING_DOWNLOAD_COUNT = 4  # Against fewer, TCP alone leaves an upload a large share.
 RECENT_START_SECONDS = 1.0
+CONTENTION_HOLD_SECONDS = 2.0  # A short interval without pacing would fill the socket buffers ahead of the next upload.
 INITIAL_BYTES_PER_SECOND = 25e6
 MAX_BURST_SECONDS = 0.01
 MAX_CREDIT_BYTES = 64_000_000
@@ -43,6 +44,7 @@ class ChunkScheduler:
         self._generator = generator
         self._start_times: deque[float] = deque(maxlen=CONGESTED_DOWNLOAD_COUNT)
         self._upload_count = 0
+        self._contention_end_time = 0.0
         self._queues: dict[str, deque[_Turn]] = {}
         self._served_bytes: dict[str, int] = {}
         self._ranking: list[tuple[int, str]] = []  # A heap of the served bytes and name of each client in `_queues`.
@@ -77,7 +79,9 @@ class ChunkScheduler:
         # A download that fits in the socket buffers ends here before its bytes are sent, so recent ones count too.
         count = COMPETING_DOWNLOAD_COUNT if self._upload_count else CONGESTED_DOWNLOAD_COUNT
         has_recent = len(self._start_times) >= count and get_time() - self._start_times[-count] < RECENT_START_SECONDS
-        return has_recent or self._count_downloads() >= count
+        if has_recent or self._count_downloads() >= count:
+            self._contention_end_time = get_time() + CONTENTION_HOLD_SECONDS
+        return get_time() < self._contention_end_time
 
     async def _wait_for_turn(self, client: str, remaining_bytes: int, cost_factor: float) -> int:
         """Return how many bytes the download may send."""
