@@ -34,3 +34,21 @@ that yields nothing. That happens for an empty bitmap, and for `iter_equal_or_la
 
 A guard at each loop would last until the next loop is written. Instead, `catalog/bitmap.py` overrides the two methods
 in a subclass, which the library's operations preserve, and ruff refuses any other import of pyroaring.
+
+## After the fix
+
+The second run (`536764b`, 18 minutes, 10,524 segments) also contains other changes. The first hub's main glibc heap
+had 17.0 MB at minutes 5 and 17. Its live chunks grew by 0.8 MB, of which 0.5 MB have the size of SQLite pages. Every
+delivery check passed, but **two figures were still not flat**:
+
+| Private memory, MB, until minute | 3 | 6 | 9 | 12 | 15 | 18 | Middle third | Last third | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| hub-1 | 216 | 236 | 231 | 241 | 242 | 238 | 235 | 240 | Flat |
+| hub-2 | 198 | 224 | 226 | 224 | 242 | 252 | 223 | 246 | Not flat |
+| agent-1, 4 saves a second | 49.6 | 51.4 | 51.4 | 55.2 | 55.3 | 50.7 | 54.7 | 55.2 | Flat |
+| agent-5, 0.5 saves a second | 38.9 | 42.3 | 46.0 | 55.5 | 55.5 | 60.3 | 46.0 | 55.5 | Not flat |
+
+Neither is explained, since those two heaps were not inspected. A leak for each operation is unlikely, because hub-1
+and agent-1 run the same code with as much load or more. The untested guess is that allocators retain the peak of a
+burst: hub-2 rose when it gained two threads, and the other agents' memory steps both ways by up to 9 MB.
+The tolerances were not changed.
