@@ -11,10 +11,12 @@ MIN_CAP_UTILIZATION = 0.7  # Of the documented share. Hashing gives some hubs mo
 
 def check_two_copies(history):
     """P1, P2: a saved segment has two intact replica files, or one between a data loss and the next `verify`."""
+    request_times = history.get_first_times("prune_request")
     for scan in history.select_events("replica_scan"):
         losses = history.list_unrepaired_losses(scan)
-        for segment_id in scan.ids - history.prunable_ids:
-            if scan.count < 2 - any(segment_id in loss.ids for loss in losses):
+        for segment_id in scan.ids - history.cap_pruned_ids:
+            is_live = request_times.get(segment_id, math.inf) > scan.end_time
+            if is_live and scan.count < 2 - any(segment_id in loss.ids for loss in losses):
                 yield f"{segment_id} had {scan.count} replicas at {scan.end_time}."
 
 

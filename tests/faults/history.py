@@ -1,4 +1,4 @@
-"""The record of what clients sent and received, and of the faults. All times come from one process's clock."""
+"""The record of what clients sent and received, and of the faults. Clients' times come from one clock."""
 
 import functools
 import threading
@@ -66,7 +66,9 @@ class Recorder:
     def record_event(self, kind, start_time=None, ids=(), **fields):
         prefixes = frozenset(segment_id[:ID_PREFIX_LENGTH] for segment_id in ids)
         end_time = time.time()
-        event = Event(kind, start_time or end_time, end_time, ids=prefixes, **fields)
+        self.append_event(Event(kind, start_time or end_time, end_time, ids=prefixes, **fields))
+
+    def append_event(self, event):
         with self._lock, self._path.open("ab") as file:
             file.write(msgspec.json.encode(event) + b"\n")
 

@@ -13,6 +13,7 @@ CASES = [
     ("check_two_copies", ["saved a", "-data_loss a", ("replica_scan a", {"count": 1})]),
     ("check_two_copies", ["data_loss a", "+verified", ("replica_scan a", {"count": 1})]),
     ("check_two_copies", ["data_loss a", "-prune_request a", ("replica_scan a", {"count": 0})]),
+    ("check_two_copies", ["-prune_request a", ("replica_scan a", {"count": 1}), "prune_request a"]),
     ("check_isolated_hubs", ["publish a", "publish b", "listing a", "+listing ab", ("isolation", {"start_time": 0.8})]),
     ("check_isolated_hubs", ["prune_request a", "+pruned a", ("isolation", {"start_time": 0}), "pruned a"]),
     ("check_outbox", ["publish a", "-data_loss", ("outbox_loss a", {"start_time": 0})]),
