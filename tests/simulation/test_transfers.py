@@ -17,6 +17,7 @@ from replayhub.node.fetcher import SegmentFetcher
 from replayhub.node.follower import CatalogFollower
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
+from replayhub.node.placement import Placement
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.segment.encoding import encode_segment
 from replayhub.site.mirror import CatalogMirror
@@ -215,6 +216,37 @@ def test_second_copy_avoids_a_slow_hub(is_named_by_site):
             assert world.list_holders(upload.id) == [first_hub, other_hub]
 
     run_script(run_scenario)
+
+
+def test_hedge_avoids_the_peer_of_the_slow_hub():
+    async def run_scenario(world):
+        upload = world.create_upload(0)
+        ranking = Placement.from_settings(world.hubs[0].node.catalog.settings).rank_hubs(upload.id)
+        _slow_peer, other_peer, slow_hub, next_hub = (world.machines[name] for name in ranking)
+        channel = world.create_channel(next_hub, world.sites[0].name)
+        await channel.put_segment(replace(upload, slow_hub=slow_hub.name), world.read_chunks(upload))
+        assert set(world.list_holders(upload.id)) == {next_hub, other_peer}
+
+    run_script(run_scenario, hub_count=4)
+
+
+@pytest.mark.parametrize(("seconds_per_segment", "diverted_counts"), [(0.4, range(1)), (1.5, range(20, 55))])
+@run_simulated
+async def test_downloads_are_diverted_only_from_an_overloaded_hub(seconds_per_segment, diverted_counts):
+    monitor = ThroughputMonitor()
+    preferred, home = FakeHub("near", RateLimiter(SIZE / seconds_per_segment)), FakeHub("home", RateLimiter(2 * SIZE))
+
+    async def time_download(start_time):
+        await asyncio.sleep(start_time)
+        link = monitor.select_link(preferred, [home])
+        with monitor.track_transfer(link, SIZE) as deadline:
+            async with link.get_segment(SEGMENT.id) as download:
+                async for chunk in download.chunks:
+                    deadline.record_progress(len(chunk))
+        return get_time() - start_time
+
+    assert max(await asyncio.gather(*map(time_download, range(60)))) < 5
+    assert home.transferred_bytes // SIZE in diverted_counts
 
 
 @run_simulated

@@ -11,6 +11,7 @@ from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
+from replayhub.node.progress import ThroughputMonitor
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
@@ -22,6 +23,7 @@ class UploadReceiver:
         self._node = node
         self._replicas = replicas
         self._author = author
+        self._throughput = ThroughputMonitor(prior=node.throughput)  # Cache fills use the other direction of the link.
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
@@ -44,8 +46,10 @@ class UploadReceiver:
     async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
         second_copy = msgspec.structs.replace(upload, is_replica=True)
         with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
-            await upload_hedged(second_copy, follow_chunks, lambda: self._list_peers(upload), self._node.throughput)
+            await upload_hedged(second_copy, follow_chunks, lambda: self._list_peers(upload), self._throughput)
 
     def _list_peers(self, upload: Upload) -> list[HubLink]:
         links = [link for link in self._node.list_sources(upload.id) if link.is_accepting]
-        return sorted(links, key=lambda link: link.is_demoted or link.name == upload.slow_hub)
+        # The cause of a hedge may also be the peer that `slow_hub` chose, which ranks the hubs in the same order.
+        suspects = [link for link in links if link.name != upload.slow_hub][:1] if upload.slow_hub else []
+        return sorted(links, key=lambda link: (link.is_demoted or link.name == upload.slow_hub, link in suspects))
