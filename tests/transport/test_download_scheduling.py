@@ -12,7 +12,7 @@ from replayhub.concurrency import get_time, repeat_forever
 from replayhub.errors import OverloadedError, UnreachableError
 from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.download_rate import DownloadRateController
-from replayhub.store.files import READ_CHUNK_BYTES
+from replayhub.store.chunks import READ_CHUNK_BYTES
 from replayhub.transport.chunk_scheduler import (
     CONTENTION_HOLD_SECONDS,
     INITIAL_BYTES_PER_SECOND,

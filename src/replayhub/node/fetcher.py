@@ -23,7 +23,7 @@ from replayhub.node.links import HubLink, call_each
 from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
 from replayhub.node.throughput import DownloadMeter
 from replayhub.store.cache import SegmentCache
-from replayhub.store.files import IncomingSegment
+from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.replication import ReportCorruption
 

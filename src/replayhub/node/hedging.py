@@ -12,7 +12,7 @@ from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import NotFoundError, ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.links import HubLink
 from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
-from replayhub.store.files import ChunkReader
+from replayhub.store.chunks import ChunkReader
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload
 

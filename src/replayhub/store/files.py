@@ -10,9 +10,7 @@ from replayhub.errors import InvalidRequestError, StorageFullError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT
-from replayhub.store.chunks import READ_CHUNK_BYTES as READ_CHUNK_BYTES
-from replayhub.store.chunks import ChunkReader as ChunkReader
-from replayhub.store.incoming import IncomingSegment as IncomingSegment
+from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import DiskError, TemporaryFile, Volume
 
 MAX_TRANSFER_BLOCK_COUNT = 8

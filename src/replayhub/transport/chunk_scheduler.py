@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple, NoReturn
 
 from replayhub.concurrency import Signal, get_time
-from replayhub.store.files import READ_CHUNK_BYTES
+from replayhub.store.chunks import READ_CHUNK_BYTES
 from replayhub.store.volume import Chunk
 from replayhub.transport.service import SegmentSource
 
