@@ -20,6 +20,7 @@ steps and faults; that output was identical before and after the splits and rena
 | The answers to a second copy, a commit and a prune, and several removals, had no safety argument beside them. | Added |
 | Unused: `KeyedLock.is_locked`, the result of `move_file`, two parameters of the example learner. | Deleted |
 | `SiteConnection` also reached hubs. Methods were named `store`, `merge` or `confirm`. Names contained "obstacle", "room" and "aside". | `NodeConnection`, `store_replica`, `merge_runs`, `confirm_pending`, `get_not_ready_reason` and others |
+| `node/throughput.py` did not hold `ThroughputMonitor`. | It is `node/meters.py`. |
 | `docs/architecture.md` gave a prune one file, and omitted direct writes and the read-back. | It names the functions of both paths, and a test checks that they exist. |
 
 ## Left as it is

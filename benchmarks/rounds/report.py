@@ -106,5 +106,5 @@ def print_report(files: Sequence[RecordsFile]) -> None:
         click.echo(f"WAN bytes per unique byte: mean {sum(ratios) / len(ratios):.3f}, worst site {max(ratios):.3f}")
     click.echo(f"verified deliveries: {sum(len(rows) for run in runs for rows in run.records.deliveries.values())}")
     click.echo(f"unfinished rounds: {sum(math.isinf(row.total_seconds) for row in turnarounds)}")
-    caveat = f" (provisional: pool {MIN_ROUND_COUNT} rounds)" if len(turnarounds) < MIN_ROUND_COUNT else ""
-    click.echo(f"p99 round turnaround: {format_p99(turnarounds)}{caveat}")
+    suffix = f" (provisional: pool {MIN_ROUND_COUNT} rounds)" if len(turnarounds) < MIN_ROUND_COUNT else ""
+    click.echo(f"p99 round turnaround: {format_p99(turnarounds)}{suffix}")

@@ -41,7 +41,7 @@ async def read_halves(site, segment_id, size):
 
 def initialize_with_ranges(site, *arguments):
     async def download_halves(partial, size):
-        await site.cache.make_room(size)
+        await site.cache.reclaim_space(size)
         async with (
             site.cache.files.create_incoming(partial.id, size) as incoming,
             contextlib.aclosing(read_halves(site, partial.id, size)) as chunks,

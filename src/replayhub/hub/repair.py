@@ -64,10 +64,10 @@ class Repairer:
             if self._node.is_ready:  # Otherwise, a missing add is more likely one that has yet to arrive.
                 await self._complete_uploads(replicas, survey)
             await self._execute_plans(replicas, survey)
-            if len(due) < CHECK_BATCH_SIZE and self._has_room_for_batch(replicas):
+            if len(due) < CHECK_BATCH_SIZE and self._has_space_for_batch(replicas):
                 await asyncio.sleep(CHECK_INTERVAL_SECONDS)
 
-    def _has_room_for_batch(self, replicas: list[Replica]) -> bool:
+    def _has_space_for_batch(self, replicas: list[Replica]) -> bool:
         """Near its cap, a hub must evict surplus replicas promptly, or it refuses uploads because of them."""
         spare_bytes = self._replicas.get_bytes_under_cap()
         return spare_bytes is None or spare_bytes > CHECK_BATCH_SIZE * max(replica.size for replica in replicas)

@@ -76,7 +76,7 @@ class ReplicaStore:
         self._check_space(size)
         self._reserved_bytes += size
         try:
-            await self._node.cache.make_room(0, extra_disk_bytes=size)
+            await self._node.cache.reclaim_space(0, extra_disk_bytes=size)
             yield
         finally:
             self._reserved_bytes -= size
@@ -229,7 +229,7 @@ class ReplicaStore:
             for segment_id in still_marked:
                 await self._node.cache.move_in(segment_id, self._volume)
             await self.index.delete_rows(still_marked)
-        await self._node.cache.make_room(0)
+        await self._node.cache.reclaim_space(0)
 
     async def abandon_missing(self, segment_ids: list[str]) -> None:
         """Stop trying to obtain replicas. Only rows are deleted, and none that has a good file by now."""

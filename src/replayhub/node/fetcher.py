@@ -20,8 +20,8 @@ from replayhub.errors import (
 )
 from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
+from replayhub.node.meters import DownloadMeter
 from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
-from replayhub.node.throughput import DownloadMeter
 from replayhub.store.cache import SegmentCache
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
@@ -179,11 +179,11 @@ class SegmentFetcher:
             partial.senders[link] = None
             try:
                 if partial.incoming is None:
-                    await self._cache.make_room(download.size)
+                    await self._cache.reclaim_space(download.size)
                     creation = self._cache.files.create_incoming(partial.id, download.size)
                     partial.incoming = await partial.resources.enter_async_context(creation)
                     self._changed.notify()
-                    await self._cache.make_room(0)  # Concurrent downloads may have counted on the same room.
+                    await self._cache.reclaim_space(0)  # Concurrent downloads may have counted on the same space.
                 async with (
                     self.meter.measure_transfer(),
                     contextlib.aclosing(self._meter_chunks(download.chunks, deadline)) as chunks,

@@ -74,7 +74,7 @@ class Outbox:
 
     async def enqueue(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         self._node.catalog.check_not_pruned(upload.id)
-        await self._node.cache.make_room(0, extra_disk_bytes=upload.size)
+        await self._node.cache.reclaim_space(0, extra_disk_bytes=upload.size)
         await self._wait_for_space(upload.size)
         time = self._node.environment.get_wall_time()
         sql = "INSERT OR REPLACE INTO publications VALUES (unhex(?), ?, 'queued', ?)"
@@ -128,7 +128,7 @@ class Outbox:
             else:
                 await self._files.run_blocking(lambda: self._files.volume.delete_files([segment_id]))
             self._remove_entry(segment_id)
-        await self._node.cache.make_room(0)
+        await self._node.cache.reclaim_space(0)
 
     async def quarantine_if_damaged(self, segment_id: str) -> None:
         async with self._locks.hold(segment_id):

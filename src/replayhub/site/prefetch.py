@@ -101,7 +101,7 @@ class Prefetcher:
 
     async def prefetch_next(self, has_slow_upload: Callable[[float], bool]) -> None:
         await self._queued.wait_until(lambda: self.queue)
-        if not self._mirror.rank_hubs() or not self._node.cache.has_room_for(self.queue.peek().add.size):
+        if not self._mirror.rank_hubs() or not self._node.cache.has_space_for(self.queue.peek().add.size):
             await asyncio.sleep(RETRY_SECONDS)  # Evicting an unread segment would only mean downloading it twice.
             return
         job = self.queue.pop()

@@ -13,9 +13,9 @@ from replayhub.errors import AuthenticationError
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
+from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
-from replayhub.node.throughput import OutputMeter
 from replayhub.site import prefetch, reporter
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer

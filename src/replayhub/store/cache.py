@@ -66,7 +66,7 @@ class SegmentCache:
                     if segment_id not in self._entries and segment_id not in self._discarded:
                         with contextlib.suppress(ReplayHubError):
                             self._insert_entry(segment_id, is_verified=False)
-            await self.make_room(0)
+            await self.reclaim_space(0)
             await asyncio.sleep(0)
 
     def is_ready(self, segment_id: str) -> bool:
@@ -144,13 +144,13 @@ class SegmentCache:
             if segment_id in self._entries:
                 self._discard_file(segment_id)
 
-    def has_room_for(self, size: int) -> bool:
+    def has_space_for(self, size: int) -> bool:
         """Return whether `size` bytes fit without the eviction of a needed entry."""
         if self._get_excess_bytes(size) <= 0:
             return True
         return any(not self.is_needed(segment_id) for segment_id in self._list_eviction_candidates())
 
-    async def make_room(self, size: int, extra_disk_bytes: int = 0) -> None:
+    async def reclaim_space(self, size: int, extra_disk_bytes: int = 0) -> None:
         """Evict entries until `size` bytes fit in the cache, and `extra_disk_bytes` more on its disk."""
         excess_bytes = self._get_excess_bytes(size, extra_disk_bytes)
         while excess_bytes > 0 and (candidates := self._list_eviction_candidates()):
