@@ -1,27 +1,67 @@
-# Scheduling downloads by chunk
+# Scheduling downloads
 
 ## Problem
 
-Admission pools bound how many downloads run, and nothing else. Reading the code showed two faults. Twelve clients
-with eight stalled downloads each held all 96 slots for 30 s. And the second copy of an upload was one TCP flow among
-97, on an event loop whose every iteration served all of them. The version with pools alone was not measured.
+Admission pools bound how many downloads run, and nothing else. An upload's second copy is then one TCP flow among 200.
+
+The first scheduler gave clients turns in rotation, and let uploads pause downloads for a fifth of the time. It met the
+targets on loopback with direct clients, and missed nearly all on separate machines. One sample of `ss -tim` and
+`smaps` during the storm showed why. The right-hand column is the first version with pacing.
+
+| | Pauses | Pacing |
+|---|---|---|
+| In the hub's kernel send buffers | 930 MB | 110 MB |
+| Median round trip, 2 ms when idle | 183 ms | 9 ms |
+| Anonymous memory outside glibc | 444 MB | 88 MB |
+
+A pause freed nothing, because the backlog was below the scheduler. Granian also holds about seven chunks for each
+blocked connection, which explains the memory. And a 1 MB download fits in those buffers, so it probably never counted
+as concurrent: 150 clients of that size let no timed upload finish in 15 s.
 
 ## Options
 
-| Option | Outcome |
-|---|---|
-| A chunk holds a slot while it is written, and loses it after a lease | Not built. 16 slots of 256 kB with a 2 ms lease cap a hub at 2 GB/s once clients are slow, and a shorter lease does nothing. |
-| Uploads always come first | Not built. One site that needs 30 s for an upload would stop all downloads for 30 s. |
-| Four turns in each loop iteration, in rotation over clients; nothing is held during the write | Chosen. It needs no timeout, and a stalled writer simply asks for no turn. |
-| Uploads pause downloads during congestion, for at most 20% of the time | Chosen. It is the only one of these that frees the link, and 80% is left for downloads. |
-| Each client's first download is always admitted | Chosen. Stalled clients can use up only the shared slots. |
+Single 30 s runs with 150 direct clients, on the machines of [Capacity](../docs/capacity.md). Plain TCP carried 990 to
+1,130 MB/s, and an idle 40 MB upload took 0.5 s. The rates leave out the slow readers, who got about 50 MB/s.
+
+| Option | MB/s | Upload p50 / maximum, s | Peak memory, MB |
+|---|---|---|---|
+| Pauses | 853 | 2.33 / 4.37 | 757 |
+| Pacing at 5 ms of queueing delay, two runs | 667 and 589 | 0.59 / 0.87 and 0.60 / 1.14 | 413 and 407 |
+| At 10 ms | 753 | 0.68 / 0.91 | 423 |
+| At 20 ms, with bounded cache fills | 925 | 0.76 / 1.41 | 338 |
+| At 8 ms in two successive probes, with bounded cache fills | 742 | 0.74 / 1.15 | 304 |
+
+The choice is 10 ms in two successive probes. Not built:
+
+- **`TCP_NOTSENT_LOWAT`** empties the send buffers, but neither Granian's buffers nor the queue of the link.
+- **A few senders at a time** cannot fill a fast link with slow sites, and needs a timeout for stalled ones.
+- **Strict priority for uploads.** One site that needs 30 s for an upload would stop all downloads for 30 s.
+
+## Further changes
+
+| Change | Without | With |
+|---|---|---|
+| A refused site tries the segment's homes next, not its fixed standby. Also three probed peers for two | Jain over sites 0.88 | 0.98 |
+| At most 8 cache fills, with an empty cache (45 s and 30 s runs) | 665 MB, slowest upload 1.96 s | 422 MB, 1.28 s |
+| Random costs for downloads, and a later return to slow start: 1 MB segments on one machine | 370 MB/s | 564 MB/s |
+| Each client's first download is always admitted, with 48 shared slots for 96 (first scheduler) | 516 MB | 450 MB |
+
+Seven clients that saturate a hub link of 2 Gbit/s, with 30 ms round trips, stand for the ordinary burst. An idle upload
+took 0.6 to 0.8 s. Each row has 11 to 13 uploads.
+
+| | MB/s | Upload p50 / maximum, s |
+|---|---|---|
+| No pacing | 227 | 1.20 / 1.59 |
+| Pacing during uploads | 222 | 0.93 / 1.90 |
+| **And for 2 s after them** | 216 | 0.88 / 1.16 |
 
 ## What went wrong
 
-- The first rotation dropped a client while it wrote its chunk, and readmitted it last. In the unit test, a client with
-  eight downloads got 249 turns against 197. A client now keeps its rank until a turn finds its queue empty.
-- With 96 shared slots and 170 reserved ones the hub reached 516 MB. With 48 shared slots: 450 MB.
-- With 40 site nodes on the hub's own machine and disk, upload p99 rose 17-fold, while 150 clients that write nothing
-  left it unchanged at the same 1.5 GB/s. That scenario needs separate machines.
-
-[Capacity](../docs/capacity.md) has the present figures.
+- The first controller had one rate, which fell by up to 25% for each late probe and then accelerated. It oscillated
+  between 130 and 1,600 MB/s. Now a slow estimate of the capacity is separate from the quick reaction to the queue.
+- It started at 100 MB/s. On a modelled link of 12 MB/s, it had not recovered from the overshoot after 12 s.
+- Granting four turns at once gave a client with eight downloads twice the share of another.
+- Exact fairness made all 150 downloads end together, so the next 150 requests arrived at once.
+- The benchmark uploaded the missed segments through the restarted hub, whose cache then held all of them. No run had
+  relayed anything until `--cold` existed.
+- The first reference was the hub's own rate with fewer clients, which hides whatever the hub wastes.
