@@ -202,3 +202,24 @@ async def test_cache_fills_are_bounded_and_shared_and_local_segments_need_no_slo
     await asyncio.gather(filler.start_fill("site", "first"), filler.start_fill("other-site", "first"))
     await asyncio.sleep(1)
     assert (list(fetches), pool.active_count) == (["first"], 1)
+
+
+@run_simulated
+async def test_endless_upload_does_not_starve_downloads():
+    hub = ModelHub(125e6)
+    hub.start_controller(0.01)
+    hub.start_downloads("a")
+    with hub.scheduler.prioritize_upload():
+        assert await hub.measure_rate(20) > 0.8 * hub.link_rate
+
+
+@run_simulated
+async def test_random_costs_cancel_out_among_20_clients_with_stalled_cancelled_and_parallel_downloads():
+    hub, clients = ModelHub(generator=random.Random(0)), [f"site-{index}" for index in range(20)]
+    hub.start_downloads([clients[0]] * 7 + clients, segment_bytes=100_000)
+    hub.start_downloads(["stalled"], write_seconds=1000)
+    await asyncio.sleep(1)
+    hub.tasks[2].cancel()
+    await hub.measure_rate(200)
+    expected = dict.fromkeys(clients, 10 * INITIAL_BYTES_PER_SECOND)
+    assert dict(hub.sent_bytes) == pytest.approx(expected, rel=0.015)
