@@ -13,6 +13,7 @@ from replayhub.segment.encoding import encode_segment
 
 TASKS = ("liver", "spleen", "ventricle")
 CALL_TIMEOUT_SECONDS = 3
+RECEIPT_TIMEOUT_SECONDS = 60
 
 
 class Learner:
@@ -88,6 +89,12 @@ class Learner:
                 self._record_event("saved", start_time, [receipt.segment_id])
                 self._workload.saved_ids.append(receipt.segment_id)
             self._receipts.pop(0)
+
+    def save_segment(self):
+        """A round without a pull, which would delay the observation of "saved"."""
+        if not self._receipts:
+            self.publish_segment()
+        self.wait_for_receipts(RECEIPT_TIMEOUT_SECONDS)
 
     def flush_outbox(self):
         """Also waits for segments whose publish call failed after the site had stored them."""

@@ -58,6 +58,8 @@ def main():
     threading.Thread(target=collect_heartbeats, args=(endpoint, heartbeats, heartbeat_path), daemon=True).start()
     workload = Workload(options.directory, recorder, options.seed, options.segment_megabytes * 10**6)
     workload.start_clients(round_seconds=0.3)
+    for site_name in sorted({learner.site_name for learner in workload.learners}):
+        workload.start_thread(2, workload.create_learner(site_name).save_segment)
     workload.start_thread(0.3, workload.prune_oldest, workload.create_random("prune"), options.retained_count)
     stop_requested.wait()
     with workload.record_failure():
