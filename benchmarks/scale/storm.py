@@ -99,6 +99,7 @@ class Storm:
 
     def start_sites(self) -> None:
         start_nodes(self._site_nodes)
+        wait_until(lambda: get_status(self._hub).state == "ready", "a ready hub")  # Its host may start last.
         count = get_status(self._hub).segment_count
         wait_until(lambda: all(get_status(site).segment_count == count for site in self._site_nodes), "mirrors", 0.2)
 
