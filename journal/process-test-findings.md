@@ -48,3 +48,10 @@ A reader who did not write it found the check as strict as before. No condition 
 of the records, including those of requests that fail, and sees them earlier. Knowing a dot earlier cannot excuse a
 missing copy, because copies are still counted in the hubs' committed databases. A hub changed to answer "saved" before
 a peer stores the add fails seeds 0 and 1 with "the add lacks a copy", the check that had raised the false alarm.
+
+## An outage reordered the outbox
+
+A simulated partition pruned 102 of 130 segments, against 96 without it. The first guess was that a segment's two homes
+remove the same excess at once, but pruning half of the excess at a time gave 101. Each failed upload also moved to the
+end of the outbox, so the segments were saved, and later pruned, out of their order of publication. Restoring that order
+after the first success gave 98. Over six seeds, neither a partition nor a dead hub now adds more than two.

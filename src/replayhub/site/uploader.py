@@ -84,7 +84,9 @@ class Uploader:
             await self._node.links.changed.wait_until(lambda: self._list_hubs(upload.id))
             with self._open_entry(upload.id) as read_chunks:
                 await self._save_segment(upload, read_chunks)
-            self._retry_seconds = FIRST_RETRY_SECONDS
+            if self._retry_seconds > FIRST_RETRY_SECONDS:
+                self._retry_seconds = FIRST_RETRY_SECONDS
+                self._restore_order(upload.size)
             # P1: a hub accepts an upload only after two hubs have synced both the bytes and the add.
             await self._outbox.complete_entry(upload.id, "saved")
         except SegmentPrunedError:  # R2: only a prune in effect raises it, here or at the hub.
@@ -135,6 +137,14 @@ class Uploader:
             await upload_hedged(upload, start_transmission, lambda: self._list_hubs(upload.id), self._throughput)
         finally:
             del self._start_times[upload.id]
+
+    def _restore_order(self, accepted_bytes: int) -> None:
+        """Undo the retries' rotation, because caps prune in the order of saving. What may be too large stays last."""
+
+        def get_rank(entry: OutboxEntry) -> tuple[bool, float]:
+            return entry.last_error is not None and entry.upload.size > accepted_bytes, entry.time
+
+        self._outbox.entries = {entry.upload.id: entry for entry in sorted(self._outbox.entries.values(), key=get_rank)}
 
     async def _schedule_retry(self, upload: Upload, error: ReplayHubError) -> None:
         logger.warning("Segment %s is not saved yet, and will be retried: %s", upload.id, error)
