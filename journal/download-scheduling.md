@@ -57,6 +57,8 @@ took 0.6 to 0.8 s. Each row has 11 to 13 uploads.
 
 ## What went wrong
 
+- Pacing replaced the pauses, but it protects only the link. On loopback, where the event loop is the limit, a save behind
+  150 readers took 253 and 242 ms. Pauses are back for that case alone, and gave 124 and 144 ms in alternating runs.
 - The first controller had one rate, which fell by up to 25% for each late probe and then accelerated. It oscillated
   between 130 and 1,600 MB/s. Now a slow estimate of the capacity is separate from the quick reaction to the queue.
 - It started at 100 MB/s. On a modelled link of 12 MB/s, it had not recovered from the overshoot after 12 s.

@@ -26,6 +26,7 @@ WRITER_COUNT = 8
 SAVES_PER_WRITER = 8  # Long enough to include background work, such as moving replicas to their homes.
 SERVING_READER_COUNT = 32
 LOAD_SECONDS = 3.0
+SERVING_SECONDS = 15.0
 RAMP_UP_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 0.05
 
@@ -98,7 +99,7 @@ def measure_serving(store_type: type[Store], size: int) -> Figures:
         probe = ClientResult()
         with run_readers(client, SERVING_READER_COUNT, save_sequentially(client, size).object_ids) as readers:
             start_time, start_cpu_seconds = time.monotonic(), store.get_cpu_seconds()
-            while time.monotonic() < start_time + LOAD_SECONDS:
+            while time.monotonic() < start_time + SERVING_SECONDS:
                 time.sleep(PROBE_INTERVAL_SECONDS)
                 with probe.measure_request():
                     client.send_request("GET", f"https://127.0.0.1:{store.base_port}/healthz")

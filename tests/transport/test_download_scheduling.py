@@ -91,6 +91,19 @@ async def test_clients_get_equal_bytes_despite_stalled_cancelled_parallel_and_sm
 
 
 @run_simulated
+async def test_upload_pauses_downloads_only_if_they_saturate_the_event_loop():
+    hub = ModelHub()
+    hub.start_downloads(map(str, range(20)))
+    with hub.scheduler.prioritize_upload():
+        assert await hub.measure_rate(3) == pytest.approx(INITIAL_BYTES_PER_SECOND, rel=0.02)
+        hub.scheduler.bytes_per_second = 1e11
+        hub.tasks[0].cancel()  # A new dispatcher starts with a full burst, which at this rate takes 1,000 iterations.
+        hub.tasks.append(asyncio.create_task(hub.scheduler.grant_turns()))
+        assert await hub.measure_rate(0.5, warm_up_seconds=0.01) == 0
+    assert await hub.measure_rate(0.001) > 1e10
+
+
+@run_simulated
 async def test_late_client_catches_up_by_a_bounded_credit():
     hub = ModelHub()
     hub.start_downloads(["early"] * 4)

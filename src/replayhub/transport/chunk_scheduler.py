@@ -21,6 +21,9 @@ INITIAL_BYTES_PER_SECOND = 25e6
 MAX_BURST_SECONDS = 0.01
 MAX_CREDIT_BYTES = 64_000_000
 TURNS_PER_ITERATION = 4
+SATURATED_ITERATION_COUNT = 64  # So many full iterations in succession mean that the CPU, not the link, sets the rate.
+MAX_PAUSED_FRACTION = 0.2
+MAX_PAUSE_SECONDS = 1.0
 COST_FACTOR_RANGE = (0.75, 1.25)  # With equal costs, all downloads would end together and the next requests collide.
 
 
@@ -50,6 +53,9 @@ class ChunkScheduler:
         self._ranking: list[tuple[int, str]] = []  # A heap of the served bytes and name of each client in `_queues`.
         self._fair_share_bytes = 0  # The served bytes of a client that was always waiting.
         self._queued = Signal()
+        self._upload_ended = Signal()
+        self._pause_budget_seconds = MAX_PAUSE_SECONDS
+        self._refill_time = get_time()
 
     def schedule_download(self, client: str, source: SegmentSource) -> SegmentSource:
         async def read_chunks(start: int, stop: int) -> AsyncIterator[Chunk]:
@@ -71,6 +77,7 @@ class ChunkScheduler:
             yield
         finally:
             self._upload_count -= 1
+            self._upload_ended.notify()
 
     async def wait_for_contention(self) -> None:
         await self._queued.wait_until(lambda: self._queues)
@@ -98,15 +105,29 @@ class ChunkScheduler:
         return byte_count
 
     async def grant_turns(self) -> NoReturn:
-        due_time = 0.0
+        due_time, full_iteration_count = 0.0, 0
         while True:
             await self.wait_for_contention()
+            if self._upload_count and full_iteration_count >= SATURATED_ITERATION_COUNT:
+                await self._pause_for_uploads()
+            full_iteration_count += 1
             due_time = max(due_time, get_time() - MAX_BURST_SECONDS)
             for _ in range(TURNS_PER_ITERATION):  # Few, which keeps iterations short for every other request.
                 due_time += self._grant_turn() / self.bytes_per_second
                 if not self._queues or due_time > get_time():
+                    full_iteration_count = 0
                     break
             await asyncio.sleep(due_time - get_time())
+
+    async def _pause_for_uploads(self) -> None:
+        """Leave the event loop to uploads. A token bucket keeps slow or continuous ones from starving downloads."""
+        start_time = get_time()
+        refill_seconds = (start_time - self._refill_time) * MAX_PAUSED_FRACTION
+        self._pause_budget_seconds = min(MAX_PAUSE_SECONDS, self._pause_budget_seconds + refill_seconds)
+        self._refill_time = start_time
+        if self._pause_budget_seconds >= MAX_PAUSE_SECONDS / 10:
+            await self._upload_ended.wait_until(lambda: not self._upload_count, self._pause_budget_seconds)
+            self._pause_budget_seconds -= get_time() - start_time
 
     def _grant_turn(self) -> int:
         served_bytes, client = heapq.heappop(self._ranking)
