@@ -323,3 +323,20 @@ async def test_follower_never_gets_the_end_of_a_damaged_segment():
         assert await anext(follow_chunks(0, 100)) == DATA[:100]
         with pytest.raises(UnavailableError, match="aborted"):
             await anext(follow_chunks(SIZE - 1, SIZE))
+
+
+@pytest.mark.parametrize("is_third_hub_late", [False, True])
+@run_simulated
+async def test_first_upload_stops_waiting_for_two_silent_hubs(is_third_hub_late):
+    site = FakeSite(1000)
+    *silent_hubs, third_hub = site.hubs
+    site.hubs[:] = silent_hubs if is_third_hub_late else site.hubs
+    for hub in silent_hubs:
+        hub.fault, hub.last_contact_time = "frozen", get_time()
+    upload = asyncio.create_task(site.upload_segment())
+    await asyncio.sleep(2.5)  # The sync timeout.
+    for hub in silent_hubs:
+        hub.is_up = False
+    site.hubs[:] = [third_hub]
+    with pytest.raises(UnavailableError, match="retry") if is_third_hub_late else contextlib.nullcontext():
+        await asyncio.wait_for(upload, 4)

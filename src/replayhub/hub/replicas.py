@@ -69,7 +69,7 @@ class ReplicaStore:
         self._last_requested_bytes, self._last_request_time = size, get_time()
         if size > self._get_spare_bytes():
             # R10: a full hub refuses. It never prunes to admit a transfer.
-            raise StorageFullError(f"Hub {self._node.name} has no room for {size} bytes on its disk or under its cap.")
+            raise StorageFullError(f"Hub {self._node.name} has no space for {size} bytes on its disk or under its cap.")
 
     @contextlib.asynccontextmanager
     async def _reserve_space(self, size: int) -> AsyncIterator[None]:

@@ -102,13 +102,13 @@ async def upload_hedged(
             competitor.record_upload(is_overtaken=competitor is not link)
 
     def may_hedge() -> bool:
-        is_stalled = deadlines and all(deadline.is_expired and _is_silent(link) for link, deadline in deadlines.items())
+        is_stalled = deadlines and all(deadline.is_overdue and _is_silent(link) for link, deadline in deadlines.items())
         if is_stalled and (hubs := set(list_hubs())) and hubs.isdisjoint(untried):
             raise UnavailableError(f"Hub {next(iter(deadlines)).name} is silent. A retry can use another hub.")
-        # A saturated link fails the syncs with all hubs. One counts against a hub only if the next hub still answers.
-        is_next_hub_up = bool(untried) and untried[0].is_up
+        # A saturated link fails the syncs with all hubs. One counts against a hub only if another hub still answers.
+        is_other_hub_up = any(link.is_up for link in untried)
         return all(
-            deadline.is_expired or (deadline.is_overdue and _is_silent(link) and is_next_hub_up)
+            deadline.is_expired or (deadline.is_overdue and _is_silent(link) and is_other_hub_up)
             for link, deadline in deadlines.items()
         )
 

@@ -85,7 +85,7 @@ class Outbox:
                     await incoming.publish_durably(self._database.execute(sql, upload.id, upload.agent, time))
                     self._insert_entry(upload, time)
         except StorageFullError as error:
-            raise OutboxFullError(f"The outbox of {self._node.name} has no room. {error}") from error
+            raise OutboxFullError(f"The outbox of {self._node.name} has no space. {error}") from error
         # The verified file and its name are synced, and every start queues all such files again.
         return UploadResult("queued")
 
