@@ -29,15 +29,20 @@ IDs and finds duplicates during the merge.
 
 | Problem | Change | Before | After |
 |---|---|---|---|
-| A starting hub called `stat` on 667,000 files, at a limited rate. A recovering hub also listed them twice. | One listing of names, compared with the IDs of each shard. Only a shard that lacks a name gets `stat` calls, so a file that was truncated while the hub was down waits for the scrub or a read. | 7.5% of a core for two minutes (32-core machine) | About 2 s of CPU time, at once |
+| A starting hub called `stat` on 667,000 files, at a limited rate. A recovering hub also listed them twice. | One listing of names, compared with the IDs of each shard. Only a shard that lacks a name gets `stat` calls, so a file that was truncated while the hub was down waits for the scrub or a read. | 7.5% of a core for two minutes (32-core machine) | 2 to 3 s of CPU time, at once |
 | An empty pull waited behind a slice of the site's audit, if the benchmark's 1.5 s happened to meet one. | Slices of 256 rows instead of 512. The benchmark now pulls for 30 s. | p99 3.7 ms; 5.4 ms in the worst 1,000 pulls | 2.9 ms; 3.6 ms |
 | `replayhub prune` waited until every site had polled the pruning hub, which a standby does every 2 to 3 s. | It asks every hub that holds the prune. | 0.9 to 2.3 s | 0.5 s |
+
+A second comparison of the slice sizes, side by side, showed less: p99 4.3 and 4.2 ms, or 6.7 and 5.6 ms in the worst 1,000.
+
+Three idle networks side by side used 3.0% of a core for one hub as it is, 2.3% with the connection limiter probing once a
+second, and 2.7% with a third of the audit's rate and half the topology checks. Neither was kept: each delays a protection.
 
 Two more attempts on upload p99 during a bulk prune gained nothing. The figures are p99 over idle for 100 kB, one for each run.
 
 | Variant | 600,000 segments | 2 million |
 |---|---|---|
-| Unchanged | 1.7 | 1.8 |
+| Unchanged | 1.7 | 1.8, 2.3 |
 | Prune in listing order | 1.9, 2.4 | |
 | Checkpoints at 1 MB | 1.6, 2.1 | |
 | Both | 1.7, 1.7 | 1.8, 1.9 |
