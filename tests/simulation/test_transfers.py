@@ -230,25 +230,6 @@ def test_hedge_avoids_the_peer_of_the_slow_hub():
     run_script(run_scenario, hub_count=4)
 
 
-@pytest.mark.parametrize(("seconds_per_segment", "diverted_counts"), [(0.4, range(1)), (1.5, range(20, 55))])
-@run_simulated
-async def test_downloads_are_diverted_only_from_an_overloaded_hub(seconds_per_segment, diverted_counts):
-    monitor = ThroughputMonitor()
-    preferred, home = FakeHub("near", RateLimiter(SIZE / seconds_per_segment)), FakeHub("home", RateLimiter(2 * SIZE))
-
-    async def time_download(start_time):
-        await asyncio.sleep(start_time)
-        link = monitor.select_link(preferred, [home])
-        with monitor.track_transfer(link, SIZE) as deadline:
-            async with link.get_segment(SEGMENT.id) as download:
-                async for chunk in download.chunks:
-                    deadline.record_progress(len(chunk))
-        return get_time() - start_time
-
-    assert max(await asyncio.gather(*map(time_download, range(60)))) < 5
-    assert home.transferred_bytes // SIZE in diverted_counts
-
-
 @run_simulated
 async def test_uploads_go_to_the_nearest_standby_while_the_preferred_hub_is_demoted():
     preferred, distant, near = hubs = FakeSite(1000).hubs

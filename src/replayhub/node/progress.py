@@ -3,8 +3,8 @@
 import contextlib
 import math
 import statistics
-from collections import Counter, deque
-from collections.abc import Iterator, Sequence
+from collections import deque
+from collections.abc import Iterator
 
 from replayhub.concurrency import get_time
 from replayhub.node.links import HubLink
@@ -16,23 +16,16 @@ BUFFERED_BYTES = 4 * 1024 * 1024  # Socket buffers make progress visible only in
 INITIAL_BYTES_PER_SECOND = 500e3  # Pessimistic: a needless hedge costs most on the slowest links.
 MIN_SAMPLE_BYTES = 1_000_000  # Smaller transfers measure latency.
 SAMPLE_COUNT = 9
-LINK_SAMPLE_SECONDS = 10.0  # After this, a hub that was slow is tried again.
-DIVERSION_FACTOR = 2.5  # How much faster another hub must be, since its bytes cross a longer link.
 SLOW_TRANSFER_SECONDS = 5.0
 SATURATION_SECONDS = 30.0  # On a slow link, a send buffer can hide an upload's progress for this long.
 
 
 class ThroughputMonitor:
     def __init__(self, prior: "ThroughputMonitor | None" = None) -> None:
+        self.active_count = 0
         self._prior = prior  # Supplies the samples until this monitor has its own.
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._saturation_end_time = -math.inf
-        self._active_counts: Counter[str] = Counter()  # By hub name.
-        self._link_samples: dict[str, tuple[float, float]] = {}  # The time and value of each hub's latest sample.
-
-    @property
-    def active_count(self) -> int:
-        return self._active_counts.total()
 
     def is_saturated(self) -> bool:
         """Return whether a slow transfer has progressed recently. A stalled one does not occupy the link."""
@@ -50,29 +43,17 @@ class ThroughputMonitor:
         samples = self.get_samples() or [1 / INITIAL_BYTES_PER_SECOND]
         return byte_count * max(statistics.median(samples), samples[-1])
 
-    def select_link(self, preferred: HubLink, alternatives: Sequence[HubLink]) -> HubLink:
-        """Return `preferred`, unless transfers queue there. A hub whose link is full thus sheds part of its load."""
-
-        def estimate_cost(link: HubLink) -> float:
-            sample_time, sample = self._link_samples.get(link.name, (-math.inf, 0.0))
-            if get_time() - sample_time > LINK_SAMPLE_SECONDS:
-                sample = min(self._samples, default=0.0)
-            return sample * (self._active_counts[link.name] + 1) * (1 if link is preferred else DIVERSION_FACTOR)
-
-        return min([preferred, *alternatives], key=estimate_cost)
-
     @contextlib.contextmanager
     def track_transfer(self, link: HubLink, size: int) -> Iterator["ProgressDeadline"]:
         """Yield the deadline of a transfer, which becomes a sample unless it raises."""
-        self._active_counts[link.name] += 1
+        self.active_count += 1
         start_time, deadline = get_time(), ProgressDeadline(self, link, size)
         try:
             yield deadline
         finally:
-            self._active_counts[link.name] -= 1
+            self.active_count -= 1
         if deadline.transferred_bytes >= MIN_SAMPLE_BYTES:
             self._samples.append((get_time() - start_time) / deadline.transferred_bytes)
-            self._link_samples[link.name] = get_time(), self._samples[-1]
 
 
 class ProgressDeadline:

@@ -143,10 +143,7 @@ class Site(Node):
     def list_sources(self, segment_id: str, /) -> list[HubLink]:
         """After the best hub come the segment's homes. They need no relay, and share a busy hub's load evenly."""
         hubs, homes = self.mirror.rank_hubs(), Placement.from_settings(self.catalog.settings).select_homes(segment_id)
-        if not hubs:
-            return []
-        first = self.throughput.select_link(hubs[0], [hub for hub in hubs if hub.name in homes and not hub.is_demoted])
-        return sorted(hubs, key=lambda link: (link is not first, link is not hubs[0], link.name not in homes))
+        return hubs[:1] + sorted(hubs[1:], key=lambda link: link.name not in homes)
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
