@@ -67,3 +67,5 @@ took 0.6 to 0.8 s. Each row has 11 to 13 uploads.
 - The benchmark uploaded the missed segments through the restarted hub, whose cache then held all of them. No run had
   relayed anything until `--cold` existed.
 - The first reference was the hub's own rate with fewer clients, which hides whatever the hub wastes.
+- Three final runs were void because a host missed the benchmark's schedule. The one that lacked only 19 clients and
+  5 sites had an upload p99 of 1.24 and 1.63 times idle, at 77% and 60% of plain TCP.
