@@ -40,6 +40,9 @@ class Hubs(TlsStore):
 
     def start_nodes(self) -> HttpClient:
         self._client = self.provision_nodes()
+        for name in self.running_sites:  # No peer downloads what it stores, and all nodes share one disk.
+            config_path = self.directory / name / "site.toml"
+            config_path.write_text(f'prefetch_tasks = ["other"]\n{config_path.read_text()}')
         network = self.stack.enter_context(LocalNetwork(self.directory))
         network.nodes = {
             name: node for name, node in network.nodes.items() if node.role == "hub" or name in self.running_sites

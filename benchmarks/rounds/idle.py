@@ -16,6 +16,7 @@ from replayhub import Agent
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNetwork, reserve_ports
 from replayhub.deployment.provision import provision_network
+from replayhub.store.cache import READ_BACK_DELAY_SECONDS
 from replayhub.units import parse_duration, parse_size
 
 PULL_COUNT = 5
@@ -54,14 +55,15 @@ def main(hub_count: int, segment_bytes: int, segment_count: int, interval_second
             samples["readable"].append(time.perf_counter() - start_time)
             if not np.array_equal(segments[0].arrays["payload"], payload):
                 raise click.ClickException(f"Segment {index} was delivered with another payload.")
-        for index in range(PULL_COUNT):
+        for index, name in enumerate(["immediate_pull"] + ["pull"] * PULL_COUNT):
             with Agent(f"late-reader-{index}", kits[1]) as late_reader:
                 start_time = time.perf_counter()
                 segments = list(late_reader.pull())
-                samples["pull"].append(time.perf_counter() - start_time)
+                samples[name].append(time.perf_counter() - start_time)
             if len(segments) != segment_count:
                 raise click.ClickException(f"A pull yielded {len(segments)} of {segment_count} segments.")
             segments.clear()
+            time.sleep(READ_BACK_DELAY_SECONDS)  # Until the site's read-back, an agent hashes a file itself.
     click.echo(" ".join(f"{name}={1000 * statistics.median(values):.1f}" for name, values in samples.items()))
 
 
