@@ -68,7 +68,7 @@ def test_a_task_is_learned_only_once_its_experience_is_shared():
         loop.train_learner()
     assert loop.measure_errors(dataset)[own_task] < 2
     assert loop.measure_errors(dataset)[other_task] > 10
-    for index in range(2):
+    for index in range(4):  # After two, the error is so close to the limit that BLAS rounding decides the result.
         loop.buffer.add_arrays(f"shared-{index}", other_task, "site-2", peer.collect_experience(dataset, other_task))
         loop.train_learner()
     assert loop.measure_errors(dataset)[own_task] < 2
