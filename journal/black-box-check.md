@@ -5,7 +5,7 @@ was written from the promises, the docs and the client code, without reading the
 
     python -m tests.faults --seed 1 --duration 120 [--storage-cap] [--scenario NAME]
     python -m tests.faults.mutant_table [--control]
-    python -m tests.faults.remote DIRECTORY HISTORY    # Load only, for nodes on other machines.
+    python -m tests.faults.remote DIRECTORY HISTORY --collector HOST:PORT    # Load only, for nodes on other machines.
 
 ## The promises and their checks
 
@@ -26,14 +26,56 @@ was written from the promises, the docs and the client code, without reading the
 | Prunes arrive before later adds. | R9 | `prune_order` |
 | Errors are the documented ones, agents ride out restarts, and `verify` passes after repair. | Interface | `failures` |
 
-Not checked: F1, overload (F2, R18), R3 (no clock faults), R11, credentials, `reject`, `start`, readers, and which
-segments a cap selects. The 60 s of P4 are timed only after `concurrent_saves`, and at the end, from when the outboxes
-are empty. The bound for a cap is statistical: at least 70% of the documented share remains.
+The bound for a cap is statistical: at least 70% of the documented share remains.
+
+## The other claims and their tests
+
+A second, independent pass listed what the design, the README and the docs say about behaviour. Paths are under `tests/`.
+It added the tests in **bold**; all of them passed without a change to the product.
+
+| Claim | Test |
+|---|---|
+| F1: differences are found without full listings. | `catalog/test_vectors.py`, `experiments/test_digests.py`; at full size only `benchmarks.scale partition` |
+| F2, R18: bounded, fair admission, and uploads are not starved. | `transport/test_admission.py`, `transport/test_download_scheduling.py`; at full size only `benchmarks.scale storm` |
+| F3, P5: no lagging hub, backup, outbox or transfer brings a segment back. | `network/test_pruning.py`, `regressions/test_deleted_data.py`; `check_pruned` with `--storage-cap` |
+| R3: wrong clocks break nothing. | `simulation/test_simulation.py`, `network/test_pruning.py` |
+| R11; relaying over partial and one-way links. | `network/test_convergence.py` |
+| Repair after a wipe, damage or `repair_delay`; an unreadable copy is kept. | `network/test_recovery.py`, `network/test_damage.py`, `simulation/test_disk_errors.py` |
+| Restores are detected; a witness reveals a rollback. | `robustness/test_data_directory.py`, `security/test_witnesses.py` |
+| A deleted marker, or one of another version, starts a recovery. | **`docs/test_behavior.py`** |
+| Caps spare rare tasks and slow sites, and need `--allow-shrink`. | `network/test_storage_caps.py` |
+| Caps prune committed segments first. Quarantine keeps 100 files. | **`docs/test_behavior.py`** |
+| A full disk or outbox refuses, and deletes nothing. | `network/test_full_disk.py`, `network/test_saving.py` |
+| Slow hubs are bypassed; a slow link still saves; a site downloads once. | `simulation/test_transfers.py`, `network/test_slow_link.py`, `network/test_delivery.py` |
+| `start`, `reject`, `auto_commit`, threads and exact resume. | `network/test_agent.py`, `robustness/test_agent_use.py`, `examples/` |
+| An `Agent` refuses pickling and forks. | **`docs/test_behavior.py`** |
+| Readers, the replay buffer and the adapters. | `learning/`, `adapters/` |
+| Schemas, recall from the outbox, and retiring an agent. | `safety/` |
+| Roles, joining, renewal, revocation, secrets and the audit log. | `security/` |
+| Commands, exit codes, the demo and every runbook procedure. | `cli/`, `demo/`, `docs/test_command_lines.py`, `docs/test_runbook.py` |
+| Configuration keys, proxies, group access and graceful stops. | `deployment/` |
+| `HTTPS_PROXY`, `NO_PROXY`, `REPLAYHUB_PROXY_URL`, `REPLAYHUB_KIT`, `download_rate_limit`. | **`deployment/test_options.py`** |
+| HTTP limits, errors, ranges and the curl example. | `limits/`, `network/test_http.py`, `transport/test_server.py` |
+| `/readyz`, `Retry-After`, unknown fields, and other versions of kits, `node.json` and routes. | **`docs/test_behavior.py`** |
+| Canonical segments, stored formats and compression. | `segment/`, `formats/`, `transport/test_compression.py` |
+| Doctor, metrics, alerts and logs. | `monitoring/` |
+
+No test checks the value of `scrub_rate`, the exit of a stop that hangs for 30 s, the 10-minute idle timeout, the refusal
+of `HerReplayBuffer`, the systemd units, or XFS and Btrfs. Measured figures belong to the benchmarks. The docs omit that
+commands never use a proxy for 127.0.0.1 or localhost.
+
+**Changed tests.** Of the changes to existing tests since 6710ca4, two were less strict. The learning test now
+trains four rounds instead of two against the same limit, which rounding used to decide. The rewrite of the download
+scheduler replaced fairness within 1.5% among 20 clients by 2% among three, with the random cost factor disabled, and
+20% among 20. It also dropped the test that an endless upload leaves downloads 80% of their rate. Both bounds are
+restored, and pass; the 1.5% now holds only over thousands of downloads. The third old test, that an upload pauses
+downloads completely, described the removed design. A bound on the link's queue replaces it. The format
+fixture was regenerated once, before any release.
 
 ## Choices
 
 - **Replica files are counted on disk.** From responses alone, a missing copy shows only if the other one is destroyed
-  before the repair. This is the one observation that is not a client's, and it is absent on separate machines.
+  before the repair. This is the one observation that is not a client's, so separate machines send it in heartbeats.
 - **Scenarios are directed.** R9 needs more pruned IDs than one sync response holds, a slow link and a later add; R12
   needs a restored hub that reaches only a stale peer. Each scenario builds such a state under the random load.
 - **A seed fixes choices, not timing.** The history is the evidence, and the checker is a pure function of it.
@@ -82,32 +124,59 @@ Five results needed a stronger test:
 
 ## Separate machines
 
-At a6da0a8: four hubs, two sites and one client machine with four agents; 40 MB segments; 203 faults in 16 minutes.
+Four hubs (2 cores and 8 GiB of disk each), two sites and one client machine with six agents; 40 MB segments. The nodes
+ran 6d9c38d through these 212 faults in 16 minutes:
 
 | Fault | Count |
 |---|---|
-| Power loss triggered by "saved": one hub / both holders / every node | 16 / 6 / 8 |
-| Power loss at another time | 90 |
-| Partitions, 13 of them one-way | 37 |
-| Pauses | 44 |
-| Hub machines replaced by empty ones | 2 |
+| Power loss triggered by "saved": one hub / every node / both reachable hubs | 24 / 12 / 12 |
+| Power loss at a random time | 83 |
+| Partitions of 2 to 4 s, 10 of them one-way | 36 |
+| Partitions of 222 s and 70 s | 2 |
+| Pauses of 1 to 2 s | 34 |
+| Disks limited to 5 MiB/s for 3 s | 9 |
 
-The checker found no violation in 693 "saved" answers, 2,049 deliveries, 178 agent starts, 126 prune requests and 13,515
-listings. Pauses and partitions lasted 1 to 3 s, except two partitions of about 100 s that isolated two hubs. After
-these two began, the first "saved" for a new segment took about 25 s and 13 s. Saves once stopped for 73 s (O2).
+The same history began at d2967c3, which differs only in a site's choice of a download source. That part had two hub
+machines replaced by empty ones, 45 s of slow disks and four power losses.
 
-An earlier run (86c1b3e, 205 faults) passed, but its history was not kept and its pruning could hide an unlisted segment.
+The checker found no violation in 1,272 "saved" answers, 4,961 deliveries, 146 agent starts, 263 prune requests and 24,008
+listings.
+
+Counts are those of the schedule. Heartbeats confirm 133 of all 135 power losses; 72 came within 0.5 s of a "saved", and
+six hit exactly its two holders within 1 s. The two reachable hubs filled their disks in the longer partition, so four
+triggers fired after 18 s without a new save. No scan found a saved segment with fewer than two files. With one hub's
+heartbeats left out, as a control, scans did. After each long partition, every node listed every saved segment within
+0.6 s. No node logged an error.
+
+Earlier runs, at 86c1b3e and a6da0a8 with over 200 faults each, also passed, but counted no replicas.
+
+**The slow first save.** At a6da0a8, the first save after the start of two long partitions took 25 s and 13 s. That
+history was not kept, so neither cause below is proven for it:
+
+- A node without throughput samples assumes 500 kB/s, and so waited 25.7 s for silent hubs. In simulated time, an upload
+  whose first two hubs went silent took 25.9 s. Since d2967c3 it takes 5.2 s.
+- A learner reads its receipts only between pulls. Without any fault, it noticed one "saved" 16 s after the segment was
+  listed. Two agents that do not pull now time the saves.
+
+This time the two sites took 3.8 and 14.6 s, and then 1.6 and 3.7 s. The slowest needed 5 s to give up its silent hub,
+and emptied its outbox of four segments 10 s after the cut; its agents published again only after 11 s.
+
+**Open: saves are slow after a heal.** For 14 s after the 70 s partition, saves took up to 12 s instead of about 1 s,
+without any error. Hubs were moving replicas to their homes, and transfers between hubs are not paced. That is the
+probable cause; no experiment has confirmed it.
+
+**Open: `concurrent_prune` can stall with `--storage-cap`** (seed 1). It needs a save during a partition, but repair can
+fill both sides' caps first, and R10 then refuses uploads. The scenario is wrong for that mode, and is not yet replaced.
 
 **Observation O1, explained.** Three times, a hub logged a missing replica directly after a power loss; no check failed
 and `verify` passed. A replica's row is committed before its file is named and deleted after it, and nothing is
 acknowledged in between. A power loss in either interval leaves a row without a file, on which no promise depends.
 
-**Observation O2, an outage.** While two hubs were isolated, the other two lost power. They restarted as recovering,
+**Observation O2, an outage.** At a6da0a8, two hubs were isolated, and the other two lost power. They restarted as recovering,
 which needs every member, and refused uploads until the partition ended. The injected power loss kills the processes and
 drops unsynced writes, but does not reboot the kernel. A node treats a marker whose change time survived without its
 content as a restored copy, unless that time precedes the boot. Up to this point, 75 of 79 logged restarts began a
 recovery. For the rest of the run, nodes were restarted 1 s later, in a time namespace that resets `CLOCK_BOOTTIME` as a
 reboot does. None of the 72 logged restarts then began a recovery, and saves resumed after each of five repetitions of
 the fault. That changed the test, so the node was fixed too: it now syncs the marker every 0.5 s while it commits. With
-the original injection, none of 24 restarts began a recovery (three nodes on one machine, small segments). The whole
-203-fault run has not been repeated since.
+the original injection, no restart in the run above began a recovery.
