@@ -20,3 +20,26 @@ one stream can fill the site's link.
 continues at its offset from the next hub. The worst of 40 sites read 1.002 bytes per unique byte. The TCP buffers
 deserve part of the credit: with them the baseline read 1.004 on six sites. The cost is that a hash mismatch no longer
 identifies one sender, so it is reported to all of them.
+
+## A hub whose link is full
+
+**Problem.** A site leaves its hub only when a download is three times slower than usual, and a steady overload becomes
+usual. With 40 sites and four faults, the sites of one hub fell 182 s behind, and those of another 6 s.
+
+**Tried.** `least_loaded` starts a download at a home if that is expected to be 2.5 times faster. One run for each cell.
+Lag is the time from "saved" until a site has the segment.
+
+| Run | **Best hub first** | `least_loaded` |
+|---|---|---|
+| No fault, 61 rounds: pull and commit, p50 / maximum | 0.6 / 4.8 s | 1.2 / 7.4 s |
+| The same: largest lag | 8 s | 12 s |
+| Four faults, on the first six hub machines: largest lag | 182 s, void | 66 s |
+| The same: (b) handed, p50 | 0.04 s | 1.1 s |
+
+The fault runs also differ in the hubs' pacing, and in 3 against 4 concurrent prefetches.
+
+**Choice.** Best hub first. Diverting bounds the worst site's lag, but it interrupts many more downloads and spreads the
+backlog to every site. No route helps when all links together carry only the load: about 1.4 GB/s reached the sites.
+
+**Open.** Diverting only while a site has a prefetch backlog might keep both advantages. It was not tried. Two hubs'
+backlogs are the whole tail of the full-load figure, so it is the next thing to measure.

@@ -21,4 +21,4 @@ A plain transfer between two hubs took 1.3 s with the default 4 MiB send buffer,
 **Wrong guess.** Long polls were thought to spoil the congestion state of pooled connections. New connections were as slow.
 
 **Choice.** Ship the two buffer sizes, and change no code. The 60,000-byte MTU probably exaggerates the effect, since
-the default buffer holds only two such packets. Several streams for one upload were not tried.
+the default buffer holds only two such packets. [Several streams](upload-streams.md) were tried later.

@@ -34,6 +34,18 @@ counts only before the first throughput sample, and a hedge stops when an earlie
 upload had one stream after 70 s, with a third of its bytes retransmitted, and was unfinished when the run was stopped
 at 147 s.
 
+### Remembering a slow hub
+
+A hub with a slow disk answers syncs, so each upload tried it first. A hub that loses a hedge now ranks last for 10 s,
+doubling up to 160 s. A hedge goes to the nearest standby and names the slow hub. In a trace, two hedges then chose the
+same slow home for their second copy as the first attempt had, so a hedge now avoids that peer too.
+
+**No gain is shown.** No run compared these changes with the old code on the same machines. With a slow disk, the slowest
+save took 6.0 s with 6 sites (3.1 s before, on other machines), and 5.0, 6.8 and 7.4 s in three runs with 40 (7.1 s before).
+
+**Open.** The traces show two causes. A slow disk accepts bytes in bursts, and a burst cancels the hedge as redundant,
+which cost 1.8 and 2.4 s. And a hedge waits for three times the usual duration, which is long on a loaded link.
+
 ## Slow links
 
 **Method.** Six hubs, a router and a site in network namespaces of one busy machine, with the buffers of `deploy/sysctl/`.
@@ -61,5 +73,17 @@ There were three causes.
 - **Failed syncs still started hedges** before the first throughput sample. With only the other two changes, the fifth
   row had 12 streams and took 377 s. A failed sync now counts only after 5 s of silence, and if the next hub still answers.
 
-**Open.** Downloads for a pull are not suspended: beside one, the first row took 237 s and the fourth 97 s. The Reno run
-still started two needless hedges. Behind the 5 s queue the site had up to about 200 connections, probably from pings.
+Three faults remained. Beside a pull, the first row took 237 s. Behind the 5 s queue the site had about 200 connections,
+probably from pings. The timeout could reach 450 s. Now a slow download for a pull waits for the uploads of its round,
+pings do not overlap while a slow transfer progresses, and the timeout assumes a quarter of the measured rate.
+
+They were measured together, on separate machines at 4 Mbit/s and 20 ms, with one save beside one pull. The first four
+runs alternated. The 5 s queue was not repeated.
+
+| | Save, seconds | Pull, seconds | Peak connections |
+|---|---|---|---|
+| Before | 109, 100 | 97, 85 | 44, 89 |
+| After | **192**, 92, 92, 81 | 124, 171 (first two runs) | 69, 58, 58, 37 |
+
+**Open.** In the 192 s run the upload was given up as silent and restarted. Fewer pings may make that more likely, and
+they did not clearly reduce the connections here. A link's first upload, and a retry, still get the 450 s timeout.
