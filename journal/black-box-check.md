@@ -165,8 +165,10 @@ and emptied its outbox of four segments 10 s after the cut; its agents published
 without any error. Hubs were moving replicas to their homes, and transfers between hubs are not paced. That is the
 probable cause; no experiment has confirmed it.
 
-**Open: `concurrent_prune` can stall with `--storage-cap`** (seed 1). It needs a save during a partition, but repair can
-fill both sides' caps first, and R10 then refuses uploads. The scenario is wrong for that mode, and is not yet replaced.
+**`concurrent_prune` stalled with `--storage-cap`** (seed 1). It needs a save during a partition, but repair can
+fill both sides' caps first, and R10 then refuses uploads. The same command passes at 3cfbc25, probably because small
+replicas were repaired more slowly. The two scenarios that save during a partition now stop waiting if a hub on that side
+is full. A first replacement healed the partition instead, and a review rejected it, because the pruning hub then saw the adds.
 
 **Observation O1, explained.** Three times, a hub logged a missing replica directly after a power loss; no check failed
 and `verify` passed. A replica's row is committed before its file is named and deleted after it, and nothing is

@@ -41,13 +41,18 @@ class Injector:
     def _hold_fault(self):
         time.sleep(self.random.uniform(1, 3))
 
-    def save_segments(self, count=4, excluded_site=None, size_bytes=None):
+    def save_segments(self, count=4, excluded_site=None, size_bytes=None, reachable_hubs=()):
+        """Wait for "saved", or until one of the only two `reachable_hubs` is full, since R10 then forbids a save."""
         learner = self.learners[self.random.choice([s.name for s in self.network.sites if s is not excluded_site])]
         ids = []
         for _ in range(count):
             retry_call(lambda: ids.append(learner.publish_segment(size_bytes=size_bytes)))
-        retry_call(learner.wait_for_receipts)
+        retry_call(lambda: attempt_call(learner.wait_for_receipts) or any(map(self._is_full, reachable_hubs)))
         return ids
+
+    def _is_full(self, hub):
+        status = hub.get_status()
+        return status.storage_cap and status.storage_cap - status.replica_bytes < 2 * self.workload.segment_bytes
 
     def _wait_until_listed(self, node, ids):
         retry_call(lambda: set(ids) <= self.workload.list_segments(node.name) | self.workload.pruned_ids)
@@ -126,9 +131,10 @@ class Injector:
 
     def inject_concurrent_saves(self, _hub, site):
         """Both sides of a partition save segments, so their hubs create records without knowledge of each other's."""
-        self.network.partition_nodes([site, *self.random.sample(self.hubs, 2)])
+        self.network.partition_nodes([site, *(site_hubs := self.random.sample(self.hubs, 2))])
         for excluded_site in self.network.sites:
-            self.save_segments(excluded_site=excluded_site)
+            hubs = [hub for hub in self.hubs if hub not in site_hubs] if excluded_site is site else site_hubs
+            self.save_segments(excluded_site=excluded_site, reachable_hubs=hubs)
         self.network.heal_links()
         self.workload.record_catch_up()
 
@@ -159,7 +165,8 @@ class Injector:
         """One side of a partition saves segments while the other prunes their IDs."""
         first, second, pruning_hub, *_ = self.random.sample(self.hubs, len(self.hubs))
         self.network.partition_nodes([first, second, *self.network.sites])
-        retry_call(self.workload.prune_segments, pruning_hub.name, self.save_segments(2, excluded_site=site))
+        ids = self.save_segments(2, excluded_site=site, reachable_hubs=[first, second])
+        retry_call(self.workload.prune_segments, pruning_hub.name, ids)
         self._hold_fault()
 
     def inject_prune_backlog(self, hub, site):
