@@ -61,15 +61,23 @@ def test_gradient_matches_finite_differences_of_the_huber_loss():
 
 def test_a_task_is_learned_only_once_its_experience_is_shared():
     own_task, other_task = TASKS[:2]
-    loop, peer = (AgentLoop(None, ReplayBuffer(8_000_000), seed) for seed in range(2))
-    dataset = SiteDataset(1)
-    for index in range(2):
-        loop.buffer.add_arrays(f"own-{index}", own_task, "site-1", loop.collect_experience(dataset, own_task))
-        loop.train_learner()
-    assert loop.measure_errors(dataset)[own_task] < 2
-    assert loop.measure_errors(dataset)[other_task] > 10
-    for index in range(4):  # After two, the error is so close to the limit that BLAS rounding decides the result.
-        loop.buffer.add_arrays(f"shared-{index}", other_task, "site-2", peer.collect_experience(dataset, other_task))
-        loop.train_learner()
-    assert loop.measure_errors(dataset)[own_task] < 2
-    assert loop.measure_errors(dataset)[other_task] < 2
+    shared_errors = []
+    for first_seed in range(0, 16, 2):
+        loop, peer = (AgentLoop(None, ReplayBuffer(8_000_000), first_seed + offset) for offset in range(2))
+        dataset = SiteDataset(1)
+        for index in range(2):
+            loop.buffer.add_arrays(f"own-{index}", own_task, "site-1", loop.collect_experience(dataset, own_task))
+            loop.train_learner()
+        errors = loop.measure_errors(dataset)
+        assert errors[own_task] < 2
+        assert errors[other_task] > 10
+        for index in range(2):
+            arrays = peer.collect_experience(dataset, other_task)
+            loop.buffer.add_arrays(f"shared-{index}", other_task, "site-2", arrays)
+            loop.train_learner()
+        errors = loop.measure_errors(dataset)
+        assert errors[own_task] < 2
+        shared_errors.append(errors[other_task])
+    assert sorted(shared_errors)[-2] < 2
+    assert max(shared_errors) < 2.5
+    assert np.mean(shared_errors) < 1.2  # BLAS rounding changes one seed's error by up to 0.4.
