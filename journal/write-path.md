@@ -68,6 +68,9 @@ The last four changes gain nothing in a short run. With six saves for each write
 Taking turns with the old code, the finished change took a PUT from 234 to 142 ms, `publish` from 247 to 186 ms, and eight
 writers from 228 to 400 MB/s.
 
+On an idle 32-core machine, `O_DIRECT` by itself gains less: `publish` took 213, 133 and 158 ms, against 230, 148 and 172
+with buffered writes from the same blocks.
+
 **What is left.** One TLS stream costs its receiving thread about 60 ms for 40 MB: 26 in `recvfrom`, 16 in Granian and its
 cipher, and the rest in copies and page faults. Only several streams for one segment could go below that, which no
 1 Gbit/s link would show. The commits after the last byte add 15 to 20 ms.
