@@ -48,7 +48,7 @@ Every change to an existing test from `3cfbc25` to `6710ca4` is at least as stri
 - **ext4 with `data=journal` accepts `O_DIRECT` and reads the page cache** [4]. The flipped bit was not found there.
 - **ZFS was not run.** Its `fallocate` makes a sparse file [5], so `reserve` holds no space.
 - **A restored site uploads segments that were discarded after its backup.** Holding its outbox would break P1 for the
-  others. A prune of the discarded IDs prevents it.
+  others. Sites now report their discards to the hubs, which leaves only a disk that is lost before that report.
 - **A name that can be neither opened nor replaced** keeps its segment at one copy until the file system is repaired.
 - **blake3 panics if it cannot start a thread** [3]. That is before anything is sent or marked as yielded.
 
