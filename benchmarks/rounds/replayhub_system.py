@@ -9,6 +9,7 @@ import numpy as np
 
 from benchmarks.rounds.records import Records
 from benchmarks.rounds.schedule import Plan
+from benchmarks.rounds.system import DeferredPayload
 from replayhub import Agent, ReplayHubError
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import HubEntry, Inventory, SiteEntry
@@ -30,9 +31,9 @@ class ReplayHubClient:
         receipt.wait(self._timeout_seconds)
         return receipt.segment_id
 
-    def pull_payloads(self) -> Iterator[memoryview]:
+    def pull_payloads(self) -> Iterator[DeferredPayload]:
         for segment in self._agent.pull():
-            yield segment.arrays["payload"].data
+            yield DeferredPayload(segment.agent, lambda segment=segment: segment.arrays["payload"].data)
         self._agent.commit()
 
     def list_segment_ids(self) -> set[str]:
