@@ -59,7 +59,9 @@ def test_the_library_samples_every_imported_row(arrays, size, environment_count)
 def test_a_segment_larger_than_the_buffer_leaves_its_last_rows(arrays):
     buffer = create_buffer(4)
     import_transitions(buffer, arrays)
-    np.testing.assert_equal(export_transitions(buffer, 4), {name: column[2:] for name, column in arrays.items()})
+    np.testing.assert_equal(
+        export_transitions(buffer, 4, allow_imported=True), {name: column[2:] for name, column in arrays.items()}
+    )
 
 
 def test_n_step_returns_do_not_cross_into_imported_rows(arrays):
@@ -77,7 +79,7 @@ def test_dictionary_observations_round_trip(arrays):
     space = spaces.Dict({"crop": BOX, "scale": spaces.Discrete(6)})
     buffer = buffers.DictReplayBuffer(10, space, spaces.Discrete(6), device="cpu", n_envs=2)
     import_transitions(buffer, arrays)
-    np.testing.assert_equal(export_transitions(buffer, 6), arrays)
+    np.testing.assert_equal(export_transitions(buffer, 6, allow_imported=True), arrays)
 
 
 def test_segments_of_the_numpy_learner_fit_the_gymnasium_spaces():
@@ -85,7 +87,7 @@ def test_segments_of_the_numpy_learner_fit_the_gymnasium_spaces():
     arrays = collect_episodes(volumes, lambda _task, _observations: 0, np.random.default_rng(0), 5)
     buffer = buffers.ReplayBuffer(1000, environment.observation_space, environment.action_space, device="cpu")
     import_transitions(buffer, arrays)
-    np.testing.assert_equal(export_transitions(buffer, buffer.size()), arrays)
+    np.testing.assert_equal(export_transitions(buffer, buffer.size(), allow_imported=True), arrays)
 
 
 @pytest.mark.parametrize(
@@ -107,3 +109,18 @@ def test_an_export_that_would_be_wrong_is_refused(arrays):
             export_transitions(buffer, row_count)
     with pytest.raises(InvalidRequestError, match="optimize_memory_usage"):
         export_transitions(create_buffer(10, optimize_memory_usage=True, handle_timeout_termination=False), 1)
+
+
+@pytest.mark.parametrize("own_count", [0, 1, 4, 9, 10, 11, 25])
+def test_only_rows_collected_since_the_last_import_are_exported(arrays, own_count):
+    buffer = create_buffer(10)
+    import_transitions(buffer, arrays)
+    for _ in range(own_count):
+        buffer.add(np.array([[50]]), np.array([[51]]), np.array([0]), np.array([1.0]), np.array([False]), [{}])
+    buffer = pickle.loads(pickle.dumps(buffer))
+    for row_count in range(1, buffer.size() + 1):
+        if row_count <= own_count:
+            assert (export_transitions(buffer, row_count)["observation"] == 50).all()
+        else:
+            with pytest.raises(InvalidRequestError, match="imported"):
+                export_transitions(buffer, row_count)

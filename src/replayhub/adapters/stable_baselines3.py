@@ -4,7 +4,7 @@ Those buffers are rings of the shape (step, environment, ...). Segments have the
 `reward`, `next_observation`, `terminated` and `truncated`, with each environment's rows contiguous and in time order.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -17,17 +17,28 @@ from replayhub.errors import InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
 from replayhub.segment.header import NAME_SEPARATOR
 
+# The library's `add` counts no rows. So an import leaves copies of its last steps in this attribute of the buffer, by
+# index, and has been overwritten once they differ.
+IMPORT_ATTRIBUTE = "replayhub_imported_steps"
+COMPARED_STEP_COUNT = 16
 
-def export_transitions(buffer: ReplayBuffer, row_count: int) -> dict[str, Any]:
+
+def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: bool = False) -> dict[str, Any]:
     """Return a copy of the newest `row_count` transitions, for `Agent.publish`.
 
-    Export before importing, or the imported rows are the newest. An unfinished episode is marked as truncated.
+    Unless `allow_imported` is set, raise InvalidRequestError if any of them was imported. An unfinished episode is
+    marked as truncated.
     """
     _check_supported(buffer)
     row_count = validate_count(row_count, "row_count", 1, buffer.size() * buffer.n_envs)
     if row_count % buffer.n_envs:
         raise InvalidRequestError(f"row_count must be a multiple of n_envs={buffer.n_envs}, not {row_count}.")
     steps = np.arange(buffer.pos - row_count // buffer.n_envs, buffer.pos) % buffer.buffer_size
+    if not allow_imported and _includes_imported(buffer, len(steps)):
+        raise InvalidRequestError(
+            f"The newest {row_count} rows include imported ones, which would be published as this agent's own. "
+            "Export before importing, and at most the rows collected since the last import."
+        )
     columns = {
         name: storage[steps].swapaxes(0, 1).reshape(row_count, *shape) for name, storage, shape in _list_columns(buffer)
     }
@@ -61,6 +72,21 @@ def import_transitions(buffer: ReplayBuffer, arrays: Mapping[str, Any]) -> None:
         storage[steps] = columns[name][rows].reshape(len(rows), *storage.shape[1:])
     buffer.full |= buffer.pos + len(rows) >= buffer.buffer_size
     buffer.pos = (buffer.pos + len(rows)) % buffer.buffer_size
+    setattr(buffer, IMPORT_ATTRIBUTE, _copy_steps(buffer, steps[-COMPARED_STEP_COUNT:].tolist()))
+
+
+def _includes_imported(buffer: ReplayBuffer, step_count: int) -> bool:
+    """Return whether the newest `step_count` steps reach back to the last import."""
+    imported: dict[int, bytes] = getattr(buffer, IMPORT_ATTRIBUTE, {})
+    if not imported:
+        return False
+    steps = list(reversed(imported))
+    overlap_count = step_count - (buffer.pos - 1 - steps[0]) % buffer.buffer_size
+    return overlap_count > 0 and _copy_steps(buffer, steps[:overlap_count]).items() <= imported.items()
+
+
+def _copy_steps(buffer: ReplayBuffer, steps: Iterable[int]) -> dict[int, bytes]:
+    return {step: b"".join(storage[step].tobytes() for _, storage, _ in _list_columns(buffer)) for step in steps}
 
 
 def _check_supported(buffer: ReplayBuffer) -> None:
