@@ -5,6 +5,7 @@ import operator
 import os
 import secrets
 from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Any, NoReturn, Self, SupportsIndex
 
 import msgspec
@@ -61,6 +62,7 @@ class Agent:
         self.name = validate_name(name, "agent")
         if start not in ("all", "now") and not (type(start) is int and 0 <= start <= MAX_START_COUNT):
             raise InvalidRequestError(f'start must be "all", "now" or a count up to {MAX_START_COUNT}, not {start!r}.')
+        self._kit_path = Path(kit).expanduser().absolute()
         self._connection = NodeConnection.from_agent_kit(kit, timeout)
         self.site = next(iter(self._connection.channel.kit.urls))
         self._session = ClientSession(name, start, secrets.token_hex)
@@ -153,7 +155,7 @@ class Agent:
 
     def create_reader(self) -> Reader:
         """Return a picklable, fork-safe reader that moves no cursor. It stays usable after the agent is closed."""
-        return Reader(self._connection)
+        return Reader(self._kit_path, self._connection.timeout_seconds, self._connection)
 
     def list_pruned(self, since: str | None = None) -> PrunedSegments:
         """Return the segments pruned after `since`, which is the `position` of an earlier result."""

@@ -2,7 +2,7 @@
 
 import secrets
 from collections.abc import Iterable
-from dataclasses import dataclass
+from pathlib import Path
 
 from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, normalize_tasks, validate_count
 from replayhub.client.connection import Deadline, NodeConnection
@@ -14,14 +14,23 @@ from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, LocateSegment, SampleSegments
 
 
-@dataclass(frozen=True)
 class Reader:
-    """Reads segments without moving any cursor. It is safe in threads, after a fork, and when pickled.
+    """Reads segments without moving any cursor. It is safe in threads, after a fork, and when pickled."""
 
-    A pickled reader contains the token of the agent's kit.
-    """
+    def __init__(self, kit_path: Path, timeout_seconds: float, connection: NodeConnection | None = None) -> None:
+        self._kit_path = kit_path
+        self._timeout_seconds = timeout_seconds
+        self._loaded_connection = connection
 
-    _connection: NodeConnection
+    def __reduce__(self) -> tuple[type["Reader"], tuple[Path, float]]:
+        """Omit the kit's token, because a pickled reader may be part of a checkpoint that is shared."""
+        return type(self), (self._kit_path, self._timeout_seconds)
+
+    @property
+    def _connection(self) -> NodeConnection:
+        if self._loaded_connection is None:
+            self._loaded_connection = NodeConnection.from_agent_kit(self._kit_path, self._timeout_seconds)
+        return self._loaded_connection
 
     def get_segment(self, segment_id: str) -> Segment:
         """Return a segment that is listed, or queued at this site. Raise SegmentPrunedError or NotFoundError."""
