@@ -30,8 +30,19 @@ during the pause inherits it, so the scan clears it on every new connection.
 
 ## Costs
 
-A request on an identified connection costs one dictionary lookup, and a chunk nothing. Between scans, the node opens
-one descriptor every 50 ms: its number shows growth, because the kernel allocates the lowest free one.
+A request on an identified connection costs one dictionary lookup, and a chunk nothing. Between scans, the node
+probes by opening one descriptor: its number shows growth, because the kernel allocates the lowest free one.
+
+The probe first ran on a timer, whose wake-ups were a fifth of an idle hub's CPU time. It now waits until a connection
+is queued at a listener. Granian can accept a connection before the event loop sees it, so the wait ends after 1 s.
+Both versions ran side by side in one network of 6 hubs and 4 sites, and met the burst alternately, on a shared machine.
+This burst used non-blocking sockets, so its peaks are not comparable with those above.
+
+| Probe | Idle CPU of a hub; of a site | Peak descriptors |
+|---|---|---|
+| Every 50 ms | 2.3 to 2.7%; 1.2 to 1.3% | 10,822 to 16,172 in nine bursts |
+| 50 ms after a connection | 2.0 to 2.2%; 0.8 to 0.9% | 12,975 to 20,000 in three: every burst gets the whole interval |
+| 20 ms after a connection (chosen) | Not measured separately | 7,919 to 11,693 in six |
 
 Granian buffers up to 408 KiB of an unfinished header. The same setting sizes reads of bodies, so it stays, and
 connections without a token have their own, lower limit. 4,000 connections that each sent 400 kB of a header raised a

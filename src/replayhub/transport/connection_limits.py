@@ -10,6 +10,7 @@ import contextlib
 import logging
 import os
 import resource
+import select
 import socket
 from collections import defaultdict
 from dataclasses import dataclass
@@ -22,6 +23,7 @@ from replayhub.transport.descriptors import (
     has_free_descriptor_below,
     list_descriptors,
     set_paused,
+    wait_until_readable,
 )
 
 logger = logging.getLogger(__name__)
@@ -30,8 +32,9 @@ MAX_CONNECTION_COUNT = 8192
 ANONYMOUS_FRACTION = 1 / 8
 ANONYMOUS_TIMEOUT_SECONDS = 30.0
 SCAN_INTERVAL_SECONDS = 5.0
-PROBE_INTERVAL_SECONDS = 0.05
-MAX_UNSCANNED_COUNT = 128
+PROBE_INTERVAL_SECONDS = 0.02
+IDLE_PROBE_INTERVAL_SECONDS = 1.0
+MAX_UNSCANNED_COUNT = 128  # This many new descriptors cause an early scan.
 LOG_INTERVAL_SECONDS = 60.0
 
 
@@ -61,6 +64,7 @@ class ConnectionLimiter:
         self._connections: dict[str, Connection] = {}  # By remote address, in Granian's notation.
         self._retained_count = MAX_UNSCANNED_COUNT  # The descriptors of any kind that the last scan left open.
         self._next_log_time = 0.0
+        self._listeners = select.epoll()  # Readable while a connection waits to be accepted.
 
     def is_anonymous(self, address: str) -> bool:
         connection = self._connections.get(address)
@@ -87,6 +91,8 @@ class ConnectionLimiter:
             next_scan_time = get_time() + (0.0 if is_paused else SCAN_INTERVAL_SECONDS)
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             while get_time() < next_scan_time and has_free_descriptor_below(self._retained_count + MAX_UNSCANNED_COUNT):
+                # Granian can accept single connections before this loop sees them, so the wait needs a timeout.
+                await wait_until_readable(self._listeners.fileno(), IDLE_PROBE_INTERVAL_SECONDS)
                 await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
     def _scan_sockets(self, descriptors: list[int], port: int, *, is_paused: bool) -> dict[str, int]:
@@ -98,6 +104,7 @@ class ConnectionLimiter:
             with contextlib.suppress(OSError):
                 if borrowed.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
                     set_paused(borrowed, is_paused=is_paused)
+                    self._listeners.register(borrowed, select.EPOLLIN)  # Raises FileExistsError in later scans.
                     continue
                 accepted[address := get_remote_address(borrowed)] = borrowed.fileno()
                 if address not in self._connections:

@@ -1,9 +1,12 @@
 """Finds and controls the sockets that a native library has opened in this process."""
 
+import asyncio
 import contextlib
 import os
 import socket
 from collections.abc import Iterable, Iterator
+
+from replayhub.concurrency import Signal
 
 IP_MINTTL = 21
 IPV6_MINHOPCOUNT = 73
@@ -11,13 +14,22 @@ MAX_TTL = 255
 
 
 def has_free_descriptor_below(threshold: int) -> bool:
-    """Take constant time: the kernel allocates the lowest free number."""
+    """Return whether a number below `threshold` is unused. The kernel allocates the lowest, so one call suffices."""
     try:
         descriptor = os.eventfd(0)
     except OSError:
         return False
     os.close(descriptor)
     return descriptor < threshold
+
+
+async def wait_until_readable(descriptor: int, timeout_seconds: float) -> None:
+    loop, readable = asyncio.get_running_loop(), Signal()
+    loop.add_reader(descriptor, readable.notify)
+    try:
+        await readable.wait(timeout_seconds)
+    finally:
+        loop.remove_reader(descriptor)
 
 
 def list_descriptors() -> list[int]:
