@@ -1,7 +1,9 @@
-"""The syntax of the identifiers that appear in paths, headers and logs."""
+"""The syntax of the identifiers and addresses that appear in paths, URLs, headers and logs."""
 
+import contextlib
 import re
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -12,6 +14,7 @@ NAME_RULE = f"1 to {MAX_NAME_LENGTH} ASCII letters, digits, '.', '_' or '-', sta
 
 NAME_PATTERN = re.compile(rf"\A[A-Za-z0-9][A-Za-z0-9._-]{{0,{MAX_NAME_LENGTH - 1}}}\Z")
 _SEGMENT_ID_PATTERN = re.compile(r"\A[0-9a-f]{64}\Z")
+_ADDRESS_PATTERN = re.compile(r"[A-Za-z0-9._:\[\]-]+")
 
 Name = Annotated[str, msgspec.Meta(pattern=NAME_PATTERN.pattern)]
 SegmentId = Annotated[str, msgspec.Meta(pattern=_SEGMENT_ID_PATTERN.pattern)]
@@ -33,3 +36,20 @@ def validate_segment_id(segment_id: object) -> str:
     if not isinstance(segment_id, str) or not is_segment_id(segment_id):
         raise InvalidRequestError(f"Invalid segment ID {segment_id!r:.100}: expected 64 lowercase hexadecimal digits.")
     return segment_id
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Return the host and port of "HOST:PORT" or "[IPV6]:PORT"."""
+    with contextlib.suppress(ValueError):
+        parts = urlsplit(f"//{address}")
+        if parts.hostname and parts.port and parts.netloc == address:
+            return parts.hostname, parts.port
+    raise InvalidRequestError(f"Invalid address {address!r:.100}: expected HOST:PORT, as in 0.0.0.0:7400.")
+
+
+def validate_address(address: str) -> str:
+    """Return `address` if it is a HOST:PORT that can also appear in a URL and a certificate."""
+    parse_address(address)
+    if not _ADDRESS_PATTERN.fullmatch(address):
+        raise InvalidRequestError(f"Invalid address {address!r:.100}: write HOST:PORT with an ASCII host name.")
+    return address

@@ -55,3 +55,13 @@ def test_help_imports_no_slow_library():
     command = [sys.executable, "-X", "importtime", "-m", "replayhub", "--help"]
     lines = subprocess.run(command, capture_output=True, text=True, check=True).stderr.splitlines()
     assert not {line.split()[-1] for line in lines} & {"numpy", "rich", "cryptography", "granian"}
+
+
+@pytest.mark.parametrize("address", ["https://localhost:7401", "localhost", "local host:7401"])
+def test_invalid_address_is_named_before_any_change(tmp_path, address):
+    inventory_path = tmp_path / "inventory.toml"
+    inventory_path.write_text(INVENTORY.replace("localhost:7401", address))
+    init_result = run_cli("init", tmp_path, "--inventory", inventory_path, expected_exit_code=1)
+    reissue_result = run_cli("kit", "reissue", "--kit", "agent.toml", "--address", address, expected_exit_code=2)
+    assert all(f"Invalid address {address!r}" in result.stderr for result in (init_result, reissue_result))
+    assert list(tmp_path.iterdir()) == [inventory_path]

@@ -11,7 +11,7 @@ import threading
 import pytest
 
 from replayhub.deployment.certificates import create_authority, issue_server_certificate
-from replayhub.deployment.config import parse_address
+from replayhub.names import parse_address
 from tests.harness import compute_sorted_hashes, publish_saved, pull_segments, wait_until
 from tests.harness.access import invite_site, run_join, start_joined_site
 

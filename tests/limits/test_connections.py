@@ -8,7 +8,7 @@ import socket
 
 import pytest
 
-from replayhub.deployment.config import parse_address
+from replayhub.names import parse_address
 from replayhub.transport import connection_limits
 from replayhub.transport.connection_limits import Connection, ConnectionLimiter, select_excess
 from replayhub.transport.descriptors import IP_MINTTL

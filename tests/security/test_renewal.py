@@ -6,7 +6,8 @@ import time
 
 from replayhub.config_files import write_private_file
 from replayhub.deployment.certificates import renew_server_certificate
-from replayhub.deployment.config import NodeDirectory, parse_address
+from replayhub.deployment.config import NodeDirectory
+from replayhub.names import parse_address
 from replayhub.transport.messages.base import Upload
 from tests.harness import create_segment, publish_saved, wait_until
 from tests.harness.access import is_token_accepted, read_token

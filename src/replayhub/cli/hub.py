@@ -1,4 +1,4 @@
-"""`replayhub hub`."""
+"""`replayhub hub`. Each command imports the operator's client itself, so that `hub serve` starts without it."""
 
 import shlex
 from pathlib import Path
@@ -7,15 +7,14 @@ import click
 import msgspec
 
 from replayhub.cli import options
+from replayhub.cli.options import ADDRESS, REQUEST_TIMEOUT_SECONDS
 from replayhub.cli.output import Progress, format_problems, print_result, require_confirmation
 from replayhub.cli.serve import create_serve_command
 from replayhub.config_files import Size
-from replayhub.deployment.inventory import Address, HubEntry
+from replayhub.deployment.inventory import HubEntry
 from replayhub.errors import InvalidRequestError
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.units import format_count, parse_size
-
-REQUEST_TIMEOUT_SECONDS = 30.0
 
 
 def _parse_capacity(text: str) -> Size:
@@ -24,14 +23,6 @@ def _parse_capacity(text: str) -> Size:
     raise InvalidRequestError(f"Expected more than zero, got {text!r}.")
 
 
-def _parse_address(text: str) -> object:
-    try:
-        return msgspec.convert(text, Address)
-    except msgspec.ValidationError:
-        raise InvalidRequestError(f"Expected HOST:PORT, got {text!r:.100}.") from None
-
-
-ADDRESS = options.ParsedType("host:port", _parse_address)
 _name_argument = click.argument("name", type=options.create_name_type("hub"))
 
 

@@ -5,7 +5,6 @@ from pathlib import Path
 import click
 
 from replayhub.cli import options
-from replayhub.cli.hub import ADDRESS
 from replayhub.cli.output import print_result, require_confirmation
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError
@@ -19,7 +18,7 @@ def command() -> None:
 
 @command.command("reissue")
 @options.kit_option
-@click.option("--address", type=ADDRESS, help="With a site's kit, also change where its agents connect.")
+@click.option("--address", type=options.ADDRESS, help="With a site's kit, also change where its agents connect.")
 @options.reason_option
 @options.yes_option
 @options.create_timeout_option("30s", "a hub")

@@ -9,11 +9,13 @@ from typing import Any, TypeVar
 import click
 
 from replayhub.errors import InvalidRequestError
-from replayhub.names import validate_name
+from replayhub.names import validate_address, validate_name
 from replayhub.transport.messages.base import MAX_TEXT_LENGTH
 from replayhub.units import parse_duration
 
 F = TypeVar("F", bound=Callable[..., Any])
+
+REQUEST_TIMEOUT_SECONDS = 30.0  # For the requests that --timeout does not govern.
 
 
 class ParsedType(click.ParamType):  # type: ignore[type-arg]  # Not subscriptable in Click 8.2.
@@ -58,6 +60,7 @@ def _parse_reason(text: str) -> str:
 
 FILE = click.Path(dir_okay=False, path_type=Path)
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
+ADDRESS = ParsedType("host:port", validate_address)
 TIME = ParsedType("time", parse_timestamp)
 TIMEOUT = ParsedType("duration", _parse_timeout)
 REASON = ParsedType("text", _parse_reason)

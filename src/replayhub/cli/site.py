@@ -8,12 +8,11 @@ import click
 
 from replayhub.catalog.settings import AccessState, Credential
 from replayhub.cli import options
-from replayhub.cli.hub import ADDRESS, REQUEST_TIMEOUT_SECONDS
+from replayhub.cli.options import ADDRESS, REQUEST_TIMEOUT_SECONDS
 from replayhub.cli.output import format_json, format_table, format_timestamp, print_result, require_confirmation
 from replayhub.cli.process_exit import skip_finalization
 from replayhub.cli.serve import create_serve_command
 from replayhub.client.network import NetworkClient
-from replayhub.deployment.config import parse_address
 from replayhub.deployment.inventory import SiteEntry
 from replayhub.transport.messages.access import MAX_INVITATION_SECONDS, InviteSite, SetSiteAccess
 
@@ -127,7 +126,6 @@ def join_network(
     code = joining.decode_join_code(sys.stdin.read(2 * joining.MAX_CODE_LENGTH) if code_text == "-" else code_text)
     site = SiteEntry(name=code.site_name, address=address or DEFAULT_SITE_ADDRESS, listen=listen)
     directory = directory or Path(code.site_name)
-    parse_address(site.get_listen_address())
     joining.join_network(code, directory, site, proxy_url, ca_bundle)
     for warning in joining.list_unapplied_options(directory, address, listen, proxy_url, ca_bundle):
         click.echo(f"Warning: {warning}", err=True)

@@ -9,7 +9,7 @@ from collections.abc import Coroutine
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from replayhub.deployment.config import parse_address
+from replayhub.names import parse_address
 
 T = TypeVar("T")
 

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
-from urllib.parse import urlsplit
 
 import msgspec
 
@@ -120,14 +119,3 @@ class NodeDirectory:
 
     def write_identity(self, identity: NodeIdentity) -> None:
         write_private_file(self.identity_path, msgspec.json.format(msgspec.json.encode(identity).decode()))
-
-
-def parse_address(address: str) -> tuple[str, int]:
-    """Return the host and port of "HOST:PORT" or "[IPV6]:PORT"."""
-    try:
-        parts = urlsplit(f"//{address}")
-        if parts.hostname and parts.port and parts.netloc == address:
-            return parts.hostname, parts.port
-    except ValueError:
-        pass
-    raise ConfigurationError(f"Invalid address {address!r}: expected HOST:PORT, as in 0.0.0.0:7400.")

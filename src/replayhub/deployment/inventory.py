@@ -1,25 +1,26 @@
 """The list of nodes from which a network is provisioned."""
 
 from collections import Counter
-from typing import Annotated
 
 import msgspec
 
+from replayhub.catalog.settings import HubMember
 from replayhub.config_files import Size
-from replayhub.deployment.config import parse_address
 from replayhub.errors import ConfigurationError
-from replayhub.names import Name
+from replayhub.names import Name, parse_address, validate_address
 
 DEFAULT_BASE_PORT = 7400
 MIN_HUB_COUNT = 2
 
-Address = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._:\[\]-]+\Z")]
-
 
 class NodeEntry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     name: Name
-    address: Address  # HOST:PORT, as others reach the node: sites and peers for a hub, agents for a site.
-    listen: Address | None = None
+    address: str  # HOST:PORT, as others reach the node: sites and peers for a hub, agents for a site.
+    listen: str | None = None
+
+    def __post_init__(self) -> None:
+        validate_address(self.address)
+        validate_address(self.get_listen_address())
 
     @property
     def url(self) -> str:
@@ -34,6 +35,9 @@ class NodeEntry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 class HubEntry(NodeEntry, kw_only=True):
     capacity: Size | None = None  # Its weight in placement, unless it has a `storage_cap`.
 
+    def create_member(self) -> HubMember:
+        return HubMember(name=self.name, url=self.url, capacity_bytes=self.capacity and int(self.capacity))
+
 
 class SiteEntry(NodeEntry, kw_only=True):
     preferred_hub: Name | None = None
@@ -47,8 +51,6 @@ class Inventory(msgspec.Struct):
         if len(self.hubs) < MIN_HUB_COUNT:
             raise ConfigurationError(f"A network needs at least {MIN_HUB_COUNT} hubs, one for each copy of a segment.")
         nodes = [*self.hubs, *self.sites]
-        for node in nodes:
-            parse_address(node.get_listen_address())
         for value, count in Counter([node.name for node in nodes] + [hub.address for hub in self.hubs]).items():
             if count > 1:
                 raise ConfigurationError(f"The inventory uses {value!r} for {count} nodes. Make it unique.")

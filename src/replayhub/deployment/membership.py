@@ -12,11 +12,12 @@ from replayhub.client.connection import Deadline
 from replayhub.client.network import NetworkClient
 from replayhub.config_files import read_text
 from replayhub.deployment.certificates import KeyPair
-from replayhub.deployment.config import NodeDirectory, parse_address
+from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import HubEntry
 from replayhub.deployment.known_hubs import merge_settings
 from replayhub.deployment.provision import AUTHORITY_KEY_NAME, Network, write_hub_directory, write_kit
 from replayhub.errors import ConfigurationError, ConflictError, UnavailableError, WaitTimeoutError
+from replayhub.names import parse_address
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.store.disk import sync_path
 from replayhub.transport.kit import load_kit
@@ -42,7 +43,6 @@ def select_local_address(client: NetworkClient, network_directory: Path, name: s
 
 def add_hub(client: NetworkClient, kit_path: Path, hub: HubEntry, reason: str, *, allow_shrink: bool) -> bool:
     """Write the directory of `hub` beside the kit, and make it a member. Return False if it already was one."""
-    parse_address(hub.get_listen_address())
     member = client.settings.get(HubMember, hub.name)
     is_new = not (member and member.state == "active" and member.url == hub.url)
     if is_new:
@@ -71,8 +71,7 @@ def _create_hub_directory(client: NetworkClient, path: Path, hub: HubEntry) -> N
     """Create `path` atomically."""
     kit, token = client.kit, create_token()
     authority = KeyPair(kit.ca_certificate, read_text(path.parent / AUTHORITY_KEY_NAME))
-    member = HubMember(name=hub.name, url=hub.url, capacity_bytes=hub.capacity and int(hub.capacity))
-    credential = Credential(name=hub.name, role="hub", token_hashes=(hash_token(token),))
+    member, credential = hub.create_member(), Credential(name=hub.name, role="hub", token_hashes=(hash_token(token),))
     network = Network(kit.network_id, kit.ca_certificate, [*client.settings.list_settings(), member, credential])
     with tempfile.TemporaryDirectory(prefix=".", dir=path.parent) as temporary_directory:
         staged = NodeDirectory(Path(temporary_directory, hub.name))

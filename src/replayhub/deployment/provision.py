@@ -18,9 +18,10 @@ from replayhub.deployment.certificates import (
     create_constrained_issuer,
     issue_server_certificate,
 )
-from replayhub.deployment.config import NodeDirectory, NodeIdentity, parse_address
+from replayhub.deployment.config import NodeDirectory, NodeIdentity
 from replayhub.deployment.inventory import HubEntry, Inventory, SiteEntry
 from replayhub.errors import ConfigurationError
+from replayhub.names import parse_address
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.transport.kit import Kit
 from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, create_token, hash_token
@@ -46,13 +47,11 @@ def provision_network(directory: Path, inventory: Inventory) -> None:
     if reserved_names := roles.keys() & {OPERATOR_NAME, ADMIN_KIT_NAME, AUTHORITY_KEY_NAME}:
         raise ConfigurationError(f"The node name {min(reserved_names)!r} is reserved. Choose another one.")
     for name in (ADMIN_KIT_NAME, AUTHORITY_KEY_NAME, *roles):
-        check_absent(directory / name)
+        if (path := directory / name).exists():
+            raise ConfigurationError(f"{path} exists, and credentials are never overwritten. Use a new directory.")
     roles[OPERATOR_NAME] = "operator"
     tokens = {name: create_token() for name in roles}
-    members = [
-        HubMember(name=hub.name, url=hub.url, capacity_bytes=hub.capacity and int(hub.capacity))
-        for hub in inventory.hubs
-    ]
+    members = [hub.create_member() for hub in inventory.hubs]
     expiry_time = time.time() + TOKEN_LIFETIME_SECONDS
     credentials = [
         Credential(
@@ -85,11 +84,6 @@ def provision_network(directory: Path, inventory: Inventory) -> None:
         write_site_directory(directory / site.name, network, entry, tokens[site.name])
     for node in (*inventory.hubs, *inventory.sites):
         initialize_data_directory(NodeDirectory(directory / node.name).data_path)
-
-
-def check_absent(path: Path) -> None:
-    if path.exists():
-        raise ConfigurationError(f"{path} already exists, and credentials are never overwritten. Use a new directory.")
 
 
 def write_kit(path: Path, kit: Kit) -> None:

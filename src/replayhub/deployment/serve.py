@@ -25,19 +25,13 @@ from replayhub.catalog.settings import HubMember, Settings
 from replayhub.concurrency import repeat_forever, run_in_thread
 from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
 from replayhub.deployment import renewal
-from replayhub.deployment.config import (
-    PARENT_PIPE_VARIABLE,
-    HubConfig,
-    NodeDirectory,
-    NodeIdentity,
-    SiteConfig,
-    parse_address,
-)
+from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, NodeIdentity, SiteConfig
 from replayhub.deployment.hub_client import HubDialer, create_hub_client
 from replayhub.deployment.known_hubs import record_next_change
-from replayhub.errors import ConfigurationError
+from replayhub.errors import ConfigurationError, InvalidRequestError
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.monitoring.metrics import NodeMetrics
+from replayhub.names import parse_address
 from replayhub.node.environment import Environment
 from replayhub.site.site import Site, SiteOptions
 from replayhub.store.data_directory import DataDirectory
@@ -115,7 +109,7 @@ def _load_node(config_path: Path, config_type: type[C]) -> tuple[C, NodeDirector
     config = load_toml(config_path, config_type)
     try:
         parse_address(config.listen)
-    except ConfigurationError as error:
+    except InvalidRequestError as error:
         raise ConfigurationError(f"{config_path}, key 'listen': {error}") from error
     return config, directory, identity
 
