@@ -99,3 +99,15 @@ def test_reissue_of_the_operator_kit_resumes_after_an_interruption(start_network
     network.run_admin_cli("kit", "reissue", "--yes")
 
     assert all(is_token_accepted(hub, load_kit(network.admin_kit).token) for hub in network.hubs)
+
+
+def test_code_may_have_a_byte_order_mark():
+    code = JoinCode("network", "st-marys", "https://hub.test:7400", "certificate", "token")
+    assert decode_join_code(f"{encode_join_code(code)}\r\n".encode("utf-8-sig").decode()) == code
+
+
+def test_reissue_of_the_agent_kit_keeps_memory_map_disabled(create_network):
+    kit_path = create_network(2, 1).get_agent_kit()
+    kit_path.write_text("memory_map = false\n" + kit_path.read_text())
+    run_cli("kit", "reissue", "--kit", kit_path, "--yes")
+    assert not load_kit(kit_path).memory_map

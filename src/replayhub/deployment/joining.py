@@ -48,10 +48,10 @@ def encode_join_code(code: JoinCode) -> str:
 
 
 def decode_join_code(text: str) -> JoinCode:
-    text = "".join(text.split())  # Mail programs wrap long lines.
+    text = "".join(text.removeprefix("\N{BYTE ORDER MARK}").split())  # Mail programs wrap long lines.
     if not text.startswith(CODE_PREFIX) or len(text) > MAX_CODE_LENGTH:
         raise InvalidRequestError(
-            f"A join code starts with {CODE_PREFIX} and has at most {MAX_CODE_LENGTH} characters."
+            f"A join code starts with {CODE_PREFIX} and has at most {MAX_CODE_LENGTH} characters. Save it as UTF-8."
         )
     try:
         packed = zlib.decompress(base64.urlsafe_b64decode(text.removeprefix(CODE_PREFIX) + "=="))
@@ -84,7 +84,6 @@ def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | N
     if not pending_path.exists():
         path.mkdir(parents=True, exist_ok=True)
         write_private_file(pending_path, create_token())
-        sync_path(path)
     token = read_text(pending_path)
     members = asyncio.run(HttpsChannel(client, code.hub_url, lambda: code.token).call(JoinSite(hash_token(token))))
     if is_complete:

@@ -87,7 +87,8 @@ def provision_network(directory: Path, inventory: Inventory) -> None:
 
 
 def write_kit(path: Path, kit: Kit) -> None:
-    fields = {key: value for key, value in msgspec.structs.asdict(kit).items() if key != "memory_map"}
+    """Omit the default `memory_map`, so that a user can add that key without duplicating it."""
+    fields = {key: value for key, value in msgspec.structs.asdict(kit).items() if (key, value) != ("memory_map", True)}
     write_private_file(path, "# This file holds a secret token.\n" + tomli_w.dumps(fields, multiline_strings=True))
 
 
