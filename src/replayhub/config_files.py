@@ -1,8 +1,6 @@
 """Reads and writes the TOML files that people edit."""
 
 import difflib
-import os
-import tempfile
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
@@ -12,6 +10,7 @@ import msgspec
 
 from replayhub.errors import ConfigurationError
 from replayhub.names import NAME_PATTERN, NAME_RULE
+from replayhub.store.atomic_write import write_file_atomically
 from replayhub.units import parse_duration, parse_rate, parse_size
 
 S = TypeVar("S", bound=msgspec.Struct)
@@ -75,8 +74,4 @@ def load_toml(path: Path, config_type: type[S]) -> S:
 
 def write_private_file(path: Path, text: str) -> None:
     """Replace `path` atomically with a file that only its owner can read."""
-    with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, prefix=".", delete=False) as file:
-        file.write(text)
-        file.flush()
-        os.fsync(file.fileno())
-    Path(file.name).replace(path)
+    write_file_atomically(path, text.encode(), 0o600)

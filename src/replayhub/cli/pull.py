@@ -1,6 +1,5 @@
 """`replayhub pull`."""
 
-import os
 from pathlib import Path
 
 import click
@@ -8,6 +7,7 @@ import click
 from replayhub.cli.options import DIRECTORY, agent_option, create_timeout_option, json_option, kit_option, tasks_option
 from replayhub.cli.output import Progress, print_result
 from replayhub.errors import WaitTimeoutError
+from replayhub.store.atomic_write import write_file_atomically
 from replayhub.store.disk import sync_path
 from replayhub.units import format_count, format_size
 
@@ -40,7 +40,7 @@ def command(
         _create_durable_directory(output_directory.absolute())
         segments = agent.pull(limit, tasks or None, timeout_seconds)
         for segment in segments:
-            _write_durable_file(output_directory / f"{segment.id}.safetensors", segment.data)
+            write_file_atomically(output_directory / f"{segment.id}.safetensors", segment.data)
             # R15: a commit covers only yielded segments, and the file and directory entry of each one are synced.
             agent.commit()
             segment_count, segment_bytes = segment_count + 1, segment_bytes + segment.size
@@ -62,14 +62,3 @@ def _create_durable_directory(path: Path) -> None:
         _create_durable_directory(path.parent)
         path.mkdir(exist_ok=True)
         sync_path(path.parent)
-
-
-def _write_durable_file(path: Path, data: memoryview) -> None:
-    temporary_path = path.with_name(f".{path.stem}.{os.getpid()}.partial")
-    try:
-        temporary_path.write_bytes(data)
-        sync_path(temporary_path)
-        temporary_path.replace(path)
-    finally:
-        temporary_path.unlink(missing_ok=True)  # It remains only after a failure, whose segment is not committed.
-    sync_path(path.parent)

@@ -11,7 +11,6 @@ from replayhub.deployment.certificates import renew_server_certificate
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.provision import list_certificate_hosts, write_kit
 from replayhub.errors import AuthenticationError
-from replayhub.store.disk import sync_path
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.access import ReplaceOperatorToken
 from replayhub.transport.tokens import create_token, hash_token
@@ -25,7 +24,6 @@ def reissue_operator_kit(kit_path: Path, reason: str, timeout_seconds: float) ->
         client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
         if not next_path.exists():
             write_kit(next_path, msgspec.structs.replace(client.kit, token=create_token(), urls=client.urls))
-            sync_path(kit_path.parent)
         client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(load_kit(next_path).token), reason))
     next_path.replace(kit_path)
 
@@ -47,4 +45,3 @@ def reissue_agent_kit(directory: NodeDirectory, address: str | None = None) -> N
         kit = msgspec.structs.replace(kit, urls=dict.fromkeys(kit.urls, f"https://{address}"))
     write_private_file(directory.agent_token_hash_path, hash_token(kit.token))
     write_kit(directory.agent_kit_path, kit)
-    sync_path(directory.path)
