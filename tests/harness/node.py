@@ -11,6 +11,7 @@ from pathlib import Path
 import apsw
 import tomli_w
 
+from replayhub.client.listing import iterate_segments
 from replayhub.deployment.local_network import LocalNode
 from replayhub.transport.messages.status import GetStatus, ListSegments
 
@@ -99,10 +100,7 @@ class Node(LocalNode):
 
     def list_segment_ids(self):
         """Return the sorted live catalog, duplicates included."""
-        pages = [self.channel.call(ListSegments())]
-        while pages[-1].next_page_token:
-            pages.append(self.channel.call(ListSegments(page_token=pages[-1].next_page_token)))
-        return sorted(entry.id for page in pages for entry in page.segments)
+        return sorted(entry.id for entry in iterate_segments(self.channel.call, ListSegments()))
 
     def get_segment_path(self, segment_id, volume="segments"):
         return self.data_path / volume / segment_id[:2] / segment_id

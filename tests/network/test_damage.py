@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from blake3 import blake3
 
+from replayhub.client.listing import iterate_pages
 from replayhub.errors import NotFoundError, SegmentPrunedError
 from replayhub.transport.messages.admin import AuditCatalog, PruneSegments
 from replayhub.transport.messages.replication import ReportCorruption
@@ -32,10 +33,7 @@ def is_intact(path):
 
 
 def count_audit_faults(hub):
-    pages = [hub.channel.call(AuditCatalog())]
-    while pages[-1].next_page_token:
-        pages.append(hub.channel.call(AuditCatalog(pages[-1].next_page_token)))
-    return sum(page.fault_count for page in pages)
+    return sum(page.fault_count for page in iterate_pages(hub.channel.call, AuditCatalog()))
 
 
 @pytest.mark.parametrize("detector", ["scrub", "download", "verify"])

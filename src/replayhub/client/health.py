@@ -36,7 +36,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     reports += sorted((report for hub in hubs.values() for report in hub.sites), key=lambda report: report.time)
     get_state = client.settings.get_access_state
     latest = {report.status.name: report for report in reports if get_state(report.status.name) == "active"}
-    site_names = sorted({*client.list_site_names(), *latest})
+    site_names = sorted({*client.settings.list_site_names(), *latest})
     problems = _list_replication_problems(outcomes)
     problems += [problem for hub in hubs.values() for problem in _find_disk_problems(hub)]
     problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]

@@ -3,13 +3,21 @@
 import queue
 import threading
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 
 from replayhub.client.connection import NodeConnection
 from replayhub.transport.messages.agent import ListPruned
+from replayhub.transport.messages.base import Request
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentPage
+
+P = TypeVar("P", bound="Page")
+FetchPage = Callable[[Request[P]], P]
+
+
+class Page(Protocol):
+    next_page_token: str | None
 
 
 class PrunedSegment(NamedTuple):
@@ -23,7 +31,8 @@ class PrunedSegments(list[PrunedSegment]):
     position: str
 
 
-def _iterate_pages(call: Callable[[ListSegments], SegmentPage], request: ListSegments) -> Iterator[SegmentPage]:
+def iterate_pages(call: FetchPage[P], request: Request[P]) -> Iterator[P]:
+    """Repeat `request` with the `page_token` from each response, until the last page."""
     while True:
         yield (page := call(request))
         if page.next_page_token is None:
@@ -31,18 +40,18 @@ def _iterate_pages(call: Callable[[ListSegments], SegmentPage], request: ListSeg
         request = msgspec.structs.replace(request, page_token=page.next_page_token)
 
 
-def iterate_segments(call: Callable[[ListSegments], SegmentPage], request: ListSegments) -> Iterator[SegmentEntry]:
-    for page in _iterate_pages(call, request):
+def iterate_segments(call: FetchPage[SegmentPage], request: ListSegments) -> Iterator[SegmentEntry]:
+    for page in iterate_pages(call, request):
         yield from page.segments
 
 
-def prefetch_pages(call: Callable[[ListSegments], SegmentPage], request: ListSegments) -> Iterator[SegmentPage]:
+def prefetch_pages(call: FetchPage[SegmentPage], request: ListSegments) -> Iterator[SegmentPage]:
     """Request each page while the caller processes the previous one. The thread is a daemon, and delays no exit."""
     outcomes: queue.Queue[SegmentPage | Exception | None] = queue.Queue(1)
 
     def fetch_pages() -> None:
         try:
-            for page in _iterate_pages(call, request):
+            for page in iterate_pages(call, request):
                 outcomes.put(page)
             outcomes.put(None)
         except Exception as error:

@@ -88,21 +88,15 @@ class NetworkClient:
                 self.settings.apply(setting)
         self.urls = {member.name: member.url for member in self.settings.list_members()}
 
-    def list_site_names(self) -> list[str]:
-        return self.settings.list_site_names()
-
     def check_site_names(self, names: Iterable[str]) -> None:
         """Refuse a misspelled site, which would silently select nothing. An agent's kit knows no other sites."""
         known_names = {name for name, item in self.settings.get_all(Credential).items() if item.role == "site"}
         if self.kit.role == "operator" and (unknown_names := set(names) - known_names):
             raise NotFoundError(f"There is no site named {min(unknown_names)}. See 'replayhub site list'.")
 
-    def check_member(self, name: str) -> None:
+    def probe_hub(self, name: str, request: Request[R]) -> R:
         if name not in self.urls:
             raise NotFoundError(f"There is no hub named {name}. The members are {', '.join(self.urls)}.")
-
-    def probe_hub(self, name: str, request: Request[R]) -> R:
-        self.check_member(name)
         return BlockingChannel(self.kit, self.urls[name]).call(request, self._probe_timeout_seconds)
 
     def fetch_status(self, name: str) -> HubStatus:

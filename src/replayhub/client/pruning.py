@@ -11,12 +11,12 @@ import msgspec
 
 from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
-from replayhub.client.listing import iterate_segments
+from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.errors import UnavailableError
 from replayhub.transport.messages.admin import GetPrunePropagation, LookUpSegments, Propagation, PruneSegments
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
-from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter, SegmentPage
+from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 
 PROPAGATION_TIMEOUT_SECONDS = 2.0
 
@@ -82,14 +82,11 @@ class PrunePlan:
 
     def select_matches(self, segment_filter: SegmentFilter, candidate_ids: SegmentIdSet | None) -> None:
         """Select the listed segments that match `segment_filter` and, unless it is None, are in `candidate_ids`."""
-
-        def fetch_page(request: ListSegments) -> SegmentPage:
+        for page in iterate_pages(self._hub.call, ListSegments(segment_filter)):
+            for entry in page.segments:
+                if (candidate_ids is None or entry.id in candidate_ids) and self._segment_ids.add_id(entry.id):
+                    self.preview.add_segment(entry)
             self._show_progress(f"Searching the catalog: {self.preview.count:,} matches")
-            return self._hub.call(request)
-
-        for entry in iterate_segments(fetch_page, ListSegments(segment_filter)):
-            if (candidate_ids is None or entry.id in candidate_ids) and self._segment_ids.add_id(entry.id):
-                self.preview.add_segment(entry)
 
     def prune_segments(self, reason: str) -> None:
         """R2: the hub answers each request only once its records are on two hubs, so on return all are in effect."""
@@ -111,7 +108,7 @@ def wait_for_propagation(client: NetworkClient, hub_name: str) -> Propagation:
         return client.probe_hub(name, GetPrunePropagation())
 
     deadline = Deadline(PROPAGATION_TIMEOUT_SECONDS)
-    lagging_hubs, lagging_sites = sorted(client.urls.keys() - {hub_name}), set(client.list_site_names())
+    lagging_hubs, lagging_sites = sorted(client.urls.keys() - {hub_name}), set(client.settings.list_site_names())
     with contextlib.suppress(UnavailableError):  # The prune stays in effect if the hub stops now.
         while (lagging_hubs or lagging_sites) and deadline.remaining_seconds:
             time.sleep(FIRST_RETRY_SECONDS)

@@ -8,6 +8,7 @@ import msgspec
 
 from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
+from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient, describe_state, is_serving
 from replayhub.errors import UnavailableError
 from replayhub.transport.messages.admin import AuditCatalog, CountCopies, ScrubReplicas
@@ -42,15 +43,12 @@ def run_check(
 ) -> CheckTotals:
     """Follow all pages of `request`. `noun` names what it checks, in progress messages."""
     totals = CheckTotals()
-    while True:
-        page = hub.call(request)
+    for page in iterate_pages(hub.call, request):
         totals.checked_count += page.checked_count
         totals.fault_count += page.fault_count
         totals.faulty_ids += page.faulty_ids[: MAX_EXAMPLE_COUNT - len(totals.faulty_ids)]
         show_progress(f"{hub.name}: checked {format_count(totals.checked_count, noun)}")
-        if page.next_page_token is None:
-            return totals
-        request = msgspec.structs.replace(request, page_token=page.next_page_token)
+    return totals
 
 
 def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verification:

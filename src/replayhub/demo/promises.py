@@ -1,5 +1,6 @@
 """Checks a history against the promises of docs/guarantees.md."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -112,7 +113,7 @@ class PromiseChecker:
     def _find_unexplained_removals(self) -> Iterator[str]:
         for listing in self._listings:
             for segment_id in listing.removed_ids:
-                if listing.time < self._prune_times.get(segment_id, float("inf")):
+                if listing.time < self._prune_times.get(segment_id, math.inf):
                     yield f"{listing.observer} stopped listing {segment_id}, which was not pruned."
 
     def _find_late_listings(self) -> Iterator[str]:
@@ -120,7 +121,7 @@ class PromiseChecker:
         for hub in (f"hub-{index + 1}" for index in range(self._plan.hub_count)):
             for publication in self._live_publications:
                 deadline = max(publication.time, recovery_time) + CONVERGENCE_LIMIT_SECONDS
-                if self._listing_times[hub].get(publication.segment_id, float("inf")) > deadline:
+                if self._listing_times[hub].get(publication.segment_id, math.inf) > deadline:
                     yield f"{hub} did not list {publication.segment_id} by {deadline:.0f} s."
 
     def _find_pruned_segments(self) -> Iterator[str]:
@@ -134,9 +135,7 @@ class PromiseChecker:
                 elif segment_id in listing.added_ids and listing.observer in removal_times:
                     yield f"{listing.observer} listed {segment_id} again after its prune."
             for delivery in self._deliveries:
-                if delivery.segment_id == segment_id and delivery.time > removal_times.get(
-                    delivery.agent, float("inf")
-                ):
+                if delivery.segment_id == segment_id and delivery.time > removal_times.get(delivery.agent, math.inf):
                     yield f"{delivery.agent} received {segment_id} after its prune."
             for observer, times in self._listing_times.items():
                 if segment_id in times:

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from replayhub.client.listing import iterate_segments
+from replayhub.client.listing import iterate_pages, iterate_segments
 from replayhub.demo.fault_proxy import FaultProxy
 from replayhub.demo.plan import DemoPlan, FaultKind
 from replayhub.demo.progress import ProgressListener
@@ -108,8 +108,8 @@ class _Scenario:
         self._workers.start_workers(self._plan)
         while len({record.agent for record in self._history.get_records(Evaluation)}) < len(self._plan.agents):
             self._workers.check_running()
-            for failure in self._history.get_records(AgentFailure):
-                raise ReplayHubError(f"{failure.agent} could not start: {failure.message}")
+            if failures := self._history.get_records(AgentFailure):
+                raise ReplayHubError(f"{failures[0].agent} could not start: {failures[0].message}")
             if self._get_time() > READY_TIMEOUT_SECONDS:
                 raise ReplayHubError(f"The agents did not start within {READY_TIMEOUT_SECONDS:g} s. Reduce --agents.")
             time.sleep(0.05)
@@ -137,8 +137,8 @@ class _Scenario:
         deadline = self._get_time() + CONVERGENCE_LIMIT_SECONDS
         while self._get_time() < deadline and not self._is_outcome_final():
             self._observe_until(self._get_time() + POLL_SECONDS)
-            for exchange in self._history.get_records(Exchange)[-1:]:
-                deadline = max(deadline, exchange.time + CONVERGENCE_LIMIT_SECONDS)
+            if exchanges := self._history.get_records(Exchange):
+                deadline = max(deadline, exchanges[-1].time + CONVERGENCE_LIMIT_SECONDS)
 
     def _start_node(self, node: LocalNode) -> None:
         needs_proxy = "partition" in self._plan.faults.values()
@@ -208,10 +208,7 @@ class _Scenario:
             time.sleep(POLL_SECONDS)
 
     def _count_copies(self, required_count: int) -> None:
-        channel = self._channels[OPERATOR_HUB]
-        pages = [channel.call(CountCopies(None, required_count))]
-        while pages[-1].next_page_token is not None:
-            pages.append(channel.call(CountCopies(pages[-1].next_page_token, required_count)))
+        pages = list(iterate_pages(self._channels[OPERATOR_HUB].call, CountCopies(required_count=required_count)))
         checked_count, fault_count = sum(page.checked_count for page in pages), sum(page.fault_count for page in pages)
         self._history.append(CopyCount(self._get_time(), required_count, checked_count, fault_count))
 
