@@ -65,3 +65,9 @@ def test_invalid_address_is_named_before_any_change(tmp_path, address):
     reissue_result = run_cli("kit", "reissue", "--kit", "agent.toml", "--address", address, expected_exit_code=2)
     assert all(f"Invalid address {address!r}" in result.stderr for result in (init_result, reissue_result))
     assert list(tmp_path.iterdir()) == [inventory_path]
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+def test_path_that_is_not_utf8_is_printed(tmp_path, monkeypatch, options):
+    monkeypatch.setenv("PYTHONIOENCODING", "utf-8:strict")
+    assert "caf\ufffd" in run_cli("init", tmp_path / "caf\udce9", *options).stdout

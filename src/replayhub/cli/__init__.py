@@ -8,36 +8,20 @@ import click
 from replayhub.cli.output import escape_text
 from replayhub.errors import ReplayHubError
 
-_COMMAND_MODULES = {
-    "agent": "agent",
-    "audit": "audit",
-    "demo": "demo",
-    "experiment": "experiment",
-    "doctor": "doctor",
-    "hub": "hub",
-    "init": "init",
-    "kit": "kit",
-    "list": "listing",
-    "outbox": "outbox",
-    "prune": "prune",
-    "publish": "publish",
-    "pull": "pull",
-    "schema": "schema",
-    "site": "site",
-    "status": "status",
-    "up": "up",
-    "verify": "verify",
-}
+_COMMAND_NAMES = (
+    "agent audit demo doctor experiment hub init kit list outbox prune publish pull schema site status up verify"
+)
 
 
 class _RootGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return sorted(_COMMAND_MODULES)
+        return _COMMAND_NAMES.split()
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        if cmd_name not in _COMMAND_MODULES:
+        if cmd_name not in self.list_commands(ctx):
             return None
-        return cast("click.Command", importlib.import_module(f"replayhub.cli.{_COMMAND_MODULES[cmd_name]}").command)
+        module_name = "listing" if cmd_name == "list" else cmd_name  # A submodule `list` would shadow the builtin here.
+        return cast("click.Command", importlib.import_module(f"replayhub.cli.{module_name}").command)
 
     def invoke(self, ctx: click.Context) -> Any:
         try:

@@ -62,11 +62,11 @@ def add_hub(
     address = address or membership.select_local_address(client, kit_path.parent, name)
     hub = HubEntry(name=name, address=address, listen=listen, capacity=capacity)
     is_new = membership.add_hub(client, kit_path, hub, reason, allow_shrink=allow_shrink)
-    config_path = str(kit_path.parent / name / "hub.toml")
+    config_path = kit_path.parent / name / "hub.toml"
     print_result(
         {"name": name, "url": hub.url, "config": config_path, "is_new": is_new},
         f"{name} is {'now' if is_new else 'already'} a member, at {hub.url}.\n"
-        f"Run it on that host with: replayhub hub serve {shlex.quote(config_path)}",
+        f"Run it on that host with: replayhub hub serve {shlex.quote(str(config_path))}",
         as_json=as_json,
     )
 

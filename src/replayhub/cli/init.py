@@ -47,7 +47,7 @@ def command(
     provision_network(directory, inventory)
     hubs, sites = ({node.name: node.url for node in nodes} for nodes in (inventory.hubs, inventory.sites))
     print_result(
-        {"admin_kit": str(directory / ADMIN_KIT_NAME), "hubs": hubs, "sites": sites},
+        {"admin_kit": directory / ADMIN_KIT_NAME, "hubs": hubs, "sites": sites},
         f"Created {format_count(len(hubs), 'hub')} and {format_count(len(sites), 'site')} in {directory}.\n{next_step}",
         as_json=as_json,
     )

@@ -46,4 +46,4 @@ def reissue_kit(
     text = f"{kit_path} has a new token. Replace its copies and backups."
     if address:
         text += f"\nIf 'listen' in site.toml does not cover {address}, change it and restart the site."
-    print_result({"kit": str(kit_path), "role": role}, text, as_json=as_json)
+    print_result({"kit": kit_path, "role": role}, text, as_json=as_json)

@@ -36,11 +36,11 @@ def format_timestamp(unix_seconds: float) -> str:
 
 
 def format_json(value: object) -> str:
-    return msgspec.json.encode(value).decode()
+    return msgspec.json.encode(value, enc_hook=click.format_filename).decode()  # The hook encodes paths.
 
 
 def print_result(value: object, text: str, *, as_json: bool) -> None:
-    click.echo(format_json(value) if as_json else text)
+    click.echo(format_json(value) if as_json else click.format_filename(text))  # A path need not be UTF-8.
 
 
 def require_confirmation(question: str, script_options: str = "--yes") -> None:

@@ -129,11 +129,11 @@ def join_network(
     joining.join_network(code, directory, site, proxy_url, ca_bundle)
     for warning in joining.list_unapplied_options(directory, address, listen, proxy_url, ca_bundle):
         click.echo(f"Warning: {warning}", err=True)
-    config_path, kit_path = str(directory / "site.toml"), str(directory / "agent.toml")
+    config_path, kit_path = directory / "site.toml", directory / "agent.toml"
     print_result(
         {"name": site.name, "config": config_path, "kit": kit_path},
         f"{site.name} has joined. Agents connect with {kit_path}.\n"
-        f"Unless the site is running, start it with: replayhub site serve {shlex.quote(config_path)}",
+        f"Unless the site is running, start it with: replayhub site serve {shlex.quote(str(config_path))}",
         as_json=as_json,
     )
 
