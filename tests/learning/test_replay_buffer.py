@@ -116,3 +116,12 @@ def test_an_invalid_checkpoint_is_refused_without_effect(changes):
     with pytest.raises(InvalidCheckpointError):
         buffer.load_state_dict(buffer.state_dict() | changes)
     assert sample_distinct_values(buffer) == {7}
+
+
+def test_removal_accepts_one_id_and_refuses_other_objects():
+    buffer = ReplayBuffer(1000)
+    buffer.add_arrays("pruned", "task", "site", {"value": np.arange(3)})
+    with pytest.raises(InvalidRequestError, match="strings"):
+        buffer.remove_segments([("pruned", "reason")])
+    buffer.remove_segments("pruned")
+    assert len(buffer) == 0

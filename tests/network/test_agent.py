@@ -178,3 +178,16 @@ def test_auto_commit_commits_nothing_after_an_exception(open_consumer, publish_c
         for _ in consumer.pull():
             raise FloatingPointError
     assert get_sorted_ids(open_consumer().pull()) == segment_ids
+
+
+def test_numpy_scalars_and_undecodable_reasons_are_accepted(open_consumer, publish_cached):
+    rejected_id, other_id = publish_cached(2)
+    consumer = open_consumer(start=np.int64(3), timeout=np.float32(60))
+    consumer.reject(rejected_id, reason="caf\udce9.nii is truncated")
+    assert get_sorted_ids(consumer.pull(limit=np.int64(2), timeout=np.int64(60))) == [other_id]
+
+
+@pytest.mark.parametrize("start", ["latest", True, -1, 10_001, 2.0])
+def test_invalid_start_is_refused(open_consumer, start):
+    with pytest.raises(replayhub.InvalidRequestError, match='"all" or "now"'):
+        open_consumer(start=start)

@@ -10,7 +10,7 @@ import click
 
 from replayhub.errors import InvalidRequestError
 from replayhub.names import validate_address, validate_name
-from replayhub.transport.messages.base import MAX_TEXT_LENGTH
+from replayhub.transport.messages.base import DEFAULT_REASON, MAX_TEXT_LENGTH, normalize_reason
 from replayhub.units import parse_duration
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -55,7 +55,7 @@ def parse_timestamp(text: str) -> float:
 def _parse_reason(text: str) -> str:
     if not text.strip() or len(text) > MAX_TEXT_LENGTH:
         raise InvalidRequestError(f"Expected 1 to {MAX_TEXT_LENGTH} characters of text.")
-    return text.encode(errors="replace").decode()  # Arguments that are not UTF-8 arrive with lone surrogates.
+    return normalize_reason(text)
 
 
 FILE = click.Path(dir_okay=False, path_type=Path)
@@ -87,7 +87,7 @@ sites_option = click.option(
     "--site", "sites", type=create_name_type("site"), multiple=True, help="Select only this site. Repeatable."
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, one object per line.")
-reason_option = click.option("--reason", type=REASON, default="not given", help="Recorded with the change.")
+reason_option = click.option("--reason", type=REASON, default=DEFAULT_REASON, help="Recorded with the change.")
 yes_option = click.option("--yes", "-y", "is_confirmed", is_flag=True, help="Do not ask for confirmation.")
 allow_shrink_option = click.option(
     "--allow-shrink", is_flag=True, help="Proceed even if a storage cap will prune segments as a result."

@@ -1,16 +1,15 @@
 """`Agent`: a learner's handle on the network."""
 
 import math
-import operator
 import os
 import secrets
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Any, NoReturn, Self, SupportsIndex
+from typing import Any, NoReturn, Self
 
 import msgspec
 
-from replayhub.client.arguments import normalize_tasks
+from replayhub.client.arguments import normalize_tasks, validate_count
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, validate_timeout
 from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
 from replayhub.client.pull import PullIterator
@@ -33,7 +32,7 @@ from replayhub.transport.messages.agent import (
     RejectSegment,
     Start,
 )
-from replayhub.transport.messages.base import MAX_TEXT_LENGTH
+from replayhub.transport.messages.base import normalize_reason
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 
 DEFAULT_PULL_TIMEOUT_SECONDS = 10.0
@@ -60,8 +59,8 @@ class Agent:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self.name = validate_name(name, "agent")
-        if start not in ("all", "now") and not (type(start) is int and 0 <= start <= MAX_START_COUNT):
-            raise InvalidRequestError(f'start must be "all", "now" or a count up to {MAX_START_COUNT}, not {start!r}.')
+        if start not in ("all", "now"):
+            start = validate_count(start, 'start, unless it is "all" or "now",', maximum=MAX_START_COUNT)
         self._kit_path = Path(kit).expanduser().absolute()
         self._connection = NodeConnection.from_agent_kit(kit, timeout)
         self.site = next(iter(self._connection.channel.kit.urls))
@@ -117,9 +116,7 @@ class Agent:
         The iteration ends after `limit` segments, after those listed at its start, or after `timeout` seconds without
         progress. Starting another pull ends this one; nothing is lost.
         """
-        if limit is not None and (not isinstance(limit, SupportsIndex) or limit < 0):
-            raise InvalidRequestError(f"limit must be None or a non-negative integer, not {limit!r}.")
-        max_count = math.inf if limit is None else operator.index(limit)
+        max_count = math.inf if limit is None else validate_count(limit, "limit")
         return PullIterator(self._channel, max_count, normalize_tasks(tasks), validate_timeout(timeout))
 
     def commit(self) -> None:
@@ -128,7 +125,7 @@ class Agent:
 
     def reject(self, segment_id: str, reason: str) -> None:
         """Never deliver this segment to this agent again, even after a crash or a load."""
-        segment_id, reason = validate_segment_id(segment_id), str(reason)[:MAX_TEXT_LENGTH] or "not given"
+        segment_id, reason = validate_segment_id(segment_id), normalize_reason(str(reason))
         with self._channel.hold_session():
             self._channel.call(lambda: RejectSegment(self.name, self._session.id, segment_id, reason))
             self._session.unyielded.pop(segment_id, None)

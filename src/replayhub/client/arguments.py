@@ -1,7 +1,7 @@
 """Validates the arguments that `Agent`, `Reader` and `ReplayBuffer` have in common."""
 
-import operator
 from collections.abc import Iterable
+from operator import index
 from typing import SupportsIndex, cast
 
 from replayhub.errors import InvalidRequestError
@@ -25,6 +25,6 @@ def normalize_balance(balance: str | Iterable[str]) -> tuple[BalanceField, ...]:
 
 
 def validate_count(value: object, name: str, minimum: int = 0, maximum: int = 2**64 - 1) -> int:
-    if not isinstance(value, SupportsIndex) or not minimum <= operator.index(value) <= maximum:
+    if isinstance(value, bool) or not (isinstance(value, SupportsIndex) and minimum <= index(value) <= maximum):
         raise InvalidRequestError(f"{name} must be an integer from {minimum} to {maximum}, not {value!r}.")
-    return operator.index(value)
+    return index(value)

@@ -1,6 +1,7 @@
 """A client's connection to one site or hub, which retries while that node is unavailable."""
 
 import math
+import numbers
 import os
 import time
 from collections.abc import Callable
@@ -35,7 +36,7 @@ class Deadline:
 
 
 def validate_timeout(timeout: object) -> float:
-    if not isinstance(timeout, int | float) or math.isnan(timeout) or timeout < 0:
+    if not isinstance(timeout, numbers.Real) or math.isnan(timeout) or timeout < 0:
         raise InvalidRequestError(f"timeout must be a non-negative number of seconds, not {timeout!r}.")
     return float(timeout)
 

@@ -133,8 +133,10 @@ class ReplayBuffer:
         if self.byte_count > self.max_bytes:
             self._evict_excess_rows()
 
-    def remove_segments(self, segment_ids: Iterable[str]) -> None:
-        removed_ids = set(segment_ids)
+    def remove_segments(self, segment_ids: str | Iterable[str]) -> None:
+        removed_ids = {segment_ids} if isinstance(segment_ids, str) else set(segment_ids)
+        if not all(isinstance(segment_id, str) for segment_id in removed_ids):  # They would silently match nothing.
+            raise InvalidRequestError("segment_ids must hold strings. Pass each segment's id.")
         for stratum in self._strata.values():
             for segment_id in removed_ids.intersection(stratum.entries):
                 stratum.remove_entry(segment_id)

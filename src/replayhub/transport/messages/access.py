@@ -7,7 +7,7 @@ import msgspec
 from replayhub.catalog.settings import AccessState, HubMember
 from replayhub.catalog.vectors import Heads
 from replayhub.names import Name
-from replayhub.transport.messages.base import Empty, Reason, Request
+from replayhub.transport.messages.base import DEFAULT_REASON, Empty, Reason, Request
 
 MAX_INVITATION_SECONDS = 30 * 86_400.0
 
@@ -21,7 +21,7 @@ class InviteSite(Request[float]):
     token_hash: TokenHash
     lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAX_INVITATION_SECONDS)]
     is_reissue: bool = False  # The site has joined before, and all its tokens are to be refused from now on.
-    reason: Reason = "not given"
+    reason: Reason = DEFAULT_REASON
 
 
 class JoinSite(Request[list[HubMember]]):
@@ -33,7 +33,7 @@ class JoinSite(Request[list[HubMember]]):
 class SetSiteAccess(Request[Empty]):
     name: Name
     state: AccessState
-    reason: Reason = "not given"
+    reason: Reason = DEFAULT_REASON
 
 
 class RenewToken(Request[Empty]):
@@ -44,7 +44,7 @@ class RenewToken(Request[Empty]):
 
 class ReplaceOperatorToken(Request[Empty]):
     token_hash: TokenHash
-    reason: Reason = "not given"
+    reason: Reason = DEFAULT_REASON
 
 
 class AuditEvent(msgspec.Struct):

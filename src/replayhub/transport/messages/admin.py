@@ -7,7 +7,7 @@ import msgspec
 from replayhub.catalog.records import Dot
 from replayhub.catalog.settings import AnySetting
 from replayhub.names import Name
-from replayhub.transport.messages.base import Empty, NodeUrl, Reason, Request, SegmentIds
+from replayhub.transport.messages.base import DEFAULT_REASON, Empty, NodeUrl, Reason, Request, SegmentIds
 from replayhub.transport.messages.status import SegmentEntry
 
 
@@ -45,7 +45,7 @@ class AddHub(Request[Empty]):
     url: NodeUrl
     token_hash: str
     capacity_bytes: Annotated[int, msgspec.Meta(gt=0, le=2**63 - 1)] | None = None
-    reason: Reason = "not given"
+    reason: Reason = DEFAULT_REASON
     allow_shrink: bool = False
 
 
@@ -54,7 +54,7 @@ class RemoveHub(Request[Empty]):
 
     name: Name
     is_dead: bool = False
-    reason: Reason = "not given"
+    reason: Reason = DEFAULT_REASON
     allow_shrink: bool = False
 
 

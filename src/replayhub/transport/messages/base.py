@@ -22,6 +22,7 @@ JSON_TYPE = "application/json"
 MAX_BATCH_ID_COUNT = 4096
 MAX_WAIT_SECONDS = 30.0
 MAX_TEXT_LENGTH = 500
+DEFAULT_REASON = "not given"
 
 SegmentIds = Annotated[list[SegmentId], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
 Names = Annotated[list[Name], msgspec.Meta(max_length=256)]
@@ -29,6 +30,11 @@ WaitSeconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
 Reason = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
 NodeUrl = Annotated[str, msgspec.Meta(pattern=r"\Ahttps://[A-Za-z0-9._:\[\]-]+\Z", max_length=300)]
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+
+
+def normalize_reason(text: str) -> str:
+    """Return `text` as a valid `Reason`. An argument or file name that is not UTF-8 contains lone surrogates."""
+    return text[:MAX_TEXT_LENGTH].encode(errors="replace").decode() or DEFAULT_REASON
 
 
 class Request(msgspec.Struct, Generic[R]):

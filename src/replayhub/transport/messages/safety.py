@@ -7,7 +7,7 @@ import msgspec
 from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, Settings, TaskSchema
 from replayhub.names import Name, SegmentId
 from replayhub.segment.header import MAX_COLUMN_COUNT
-from replayhub.transport.messages.base import Empty, Reason, Request, SegmentIds
+from replayhub.transport.messages.base import DEFAULT_REASON, Empty, Reason, Request, SegmentIds
 
 
 class SetSchema(Request[Empty]):
@@ -15,12 +15,12 @@ class SetSchema(Request[Empty]):
 
     task: Name
     columns: Annotated[dict[str, ColumnSchema], msgspec.Meta(max_length=MAX_COLUMN_COUNT)]
-    reason: Reason = "not given"
+    reason: Reason = DEFAULT_REASON
 
 
 class SetSchemaPolicy(Request[Empty]):
     is_required: bool
-    reason: Reason = "not given"
+    reason: Reason = DEFAULT_REASON
 
 
 class SchemaList(msgspec.Struct):
