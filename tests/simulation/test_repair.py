@@ -1,4 +1,4 @@
-"""The amount of work that repair and a hub's start do, counted in messages and directory listings."""
+"""What repair verifies, and how much work it and a hub's start do, in messages and directory listings."""
 
 import asyncio
 from collections import Counter
@@ -7,7 +7,7 @@ from replayhub.hub.replica_index import ReplicaState
 from replayhub.store.volume import SHARDS
 from replayhub.transport.messages.replication import ReadSmallReplicas, ReportSettled
 from tests.harness.scripted_world import run_script
-from tests.simulation.disk import SimulatedVolume
+from tests.simulation.disk import Inode, SimulatedFile, SimulatedVolume
 
 
 def test_wiped_hub_restores_small_replicas_in_batches():
@@ -50,6 +50,30 @@ def test_batch_neither_sends_nor_stores_damaged_or_pruned_bytes():
             assert await store.read_small_replicas([good.id]) == {}
 
         await hub.process.start_task(store_and_read())
+
+    run_script(run_scenario)
+
+
+def test_surplus_replica_is_kept_until_an_undetected_damaged_copy_is_repaired(monkeypatch):
+    async def run_scenario(world):
+        upload = world.create_upload(0)
+        await world.publish_segment(upload)
+        await asyncio.sleep(10)  # The first scrub pass starts after 20 s, so only a vouch can find the damage.
+        home, other_home = world.list_holders(upload.id)
+        (surplus_hub,) = (hub for hub in world.hubs if hub not in (home, other_home))
+        payload, damaged_inode = world.oracle.payloads[upload.id], home.disk.durable.names[upload.id]
+        damaged_inode.data = payload[:-1] + b"\xff"
+
+        def open_page_cache(volume, segment_id):
+            if volume.directory.names.get(segment_id) is damaged_inode:
+                return SimulatedFile(volume, Inode(payload))  # Only the disk is damaged.
+            return volume.open_uncached(segment_id)
+
+        monkeypatch.setattr(SimulatedVolume, "open_file", open_page_cache)
+        receiver = surplus_hub.node.uploads
+        await surplus_hub.process.start_task(receiver.store_second_copy(upload, world.read_chunks(upload)))
+        await world.wait_until(lambda: surplus_hub not in world.list_holders(upload.id))
+        assert world.oracle.count_copies(upload.id) == 2
 
     run_script(run_scenario)
 

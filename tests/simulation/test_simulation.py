@@ -43,3 +43,10 @@ def test_simulator_catches_mutant(rule, expected_violation, tmp_path):
     result = run_simulator(create_mutant_environment(rule, tmp_path), "--count=5", "--stop-at-failure")
     assert result.returncode == 1
     assert expected_violation in result.stdout
+
+
+def test_scripted_run_catches_a_vouch_without_a_hash(tmp_path):
+    command = [sys.executable, "-m", "pytest", "tests/simulation/test_repair.py", "-k", "surplus_replica"]
+    result = subprocess.run(command, env=create_mutant_environment("R6-hash", tmp_path), capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "ViolationError: P2: " in result.stdout
