@@ -1,8 +1,6 @@
 """Catalogs in temporary directories, and records for them."""
 
-import asyncio
 import contextlib
-import functools
 import tempfile
 from pathlib import Path
 
@@ -12,14 +10,6 @@ from blake3 import blake3
 from benchmarks.scale.history import open_database
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Add, Kind, Prune, Run, create_stream_id, pack_ids
-
-
-def run_async(test):
-    @functools.wraps(test)
-    def run_test(**arguments):
-        asyncio.run(test(**arguments))
-
-    return run_test
 
 
 @contextlib.asynccontextmanager

@@ -6,7 +6,8 @@ from replayhub.catalog.delta import read_delta
 from replayhub.catalog.records import Kind, create_stream_id
 from replayhub.catalog.view import CatalogDamagedError, Totals
 from replayhub.errors import SegmentPrunedError
-from tests.catalog.helpers import create_add, create_prune, get_id, list_ids, merge_records, open_catalog, run_async
+from tests.catalog.helpers import create_add, create_prune, get_id, list_ids, merge_records, open_catalog
+from tests.harness.coroutines import run_async
 
 IDS = [get_id(number) for number in range(60)]
 

@@ -8,7 +8,7 @@ from benchmarks.scale.history import open_database
 from replayhub.catalog.database import FORMAT_VERSION, Database, DatabaseDamagedError
 from replayhub.concurrency import cancel_tasks, run_in_thread
 from replayhub.errors import ConfigurationError, ConflictError, StorageFullError
-from tests.catalog.helpers import run_async
+from tests.harness.coroutines import run_async
 
 
 @run_async

@@ -6,7 +6,8 @@ import pytest
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
 from replayhub.errors import InvalidCheckpointError
-from tests.catalog.helpers import create_add, get_id, merge_records, open_catalog, run_async
+from tests.catalog.helpers import create_add, get_id, merge_records, open_catalog
+from tests.harness.coroutines import run_async
 
 TASKS = ["a", "b", "c"]
 

@@ -3,15 +3,14 @@
 import json
 import multiprocessing
 import pickle
-import ssl
 
 import pytest
-import urllib3
 
 from replayhub import Agent, ConfigurationError, InvalidRequestError
 from replayhub.store.disk import DiskVolume
 from replayhub.transport.messages.replication import GetSiteReport
 from tests.harness import publish_saved, pull_segments, run_cli, wait_until
+from tests.harness.https import send_request
 from tests.harness.waiting import TIMEOUT_SECONDS
 
 
@@ -93,25 +92,17 @@ def test_agent_refuses_pickling_and_use_after_a_fork(start_network):
     assert publish_saved(agent)
 
 
-def send_request(node, method, path, **options):
-    kit = node.channel.kit
-    with urllib3.PoolManager(ssl_context=ssl.create_default_context(cadata=kit.ca_certificate), retries=False) as pool:
-        return pool.request(
-            method, node.channel.url + path, headers={"Authorization": f"Bearer {kit.token}"}, **options
-        )
-
-
 def test_unknown_fields_are_ignored_and_another_wire_version_is_not_found(start_network):
     hub = start_network(2, 1).hubs[0]
-    assert send_request(hub, "POST", "/v1/list-segments", json={"newer_field": 1}).status == 200
-    assert send_request(hub, "POST", "/v2/list-segments", json={}).status == 404
+    assert send_request(hub.channel, "POST", "/v1/list-segments", b'{"newer_field": 1}').status == 200
+    assert send_request(hub.channel, "POST", "/v2/list-segments", b"{}").status == 404
 
 
 def test_hub_without_a_peer_is_healthy_but_not_ready(create_network):
     hub = create_network(2, 1).hubs[0]
     hub.start()
     wait_until(hub.get_status)
-    assert [send_request(hub, "GET", path).status for path in ("/healthz", "/readyz")] == [200, 503]
-    response = send_request(hub, "POST", "/v1/list-segments", json={})
+    assert [send_request(hub.channel, "GET", path).status for path in ("/healthz", "/readyz")] == [200, 503]
+    response = send_request(hub.channel, "POST", "/v1/list-segments", b"{}")
     assert response.status == 503
     assert int(response.headers["Retry-After"]) >= 1

@@ -1,21 +1,15 @@
 import asyncio
 import random
 
-import msgspec
 import pytest
 
 from benchmarks.scale.history import open_database
 from replayhub import UnavailableError
 from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.records import Add, Kind, Prune, Run, create_stream_id
+from replayhub.catalog.records import Add, Prune
 from replayhub.site import sampling
 from replayhub.transport.messages.reader import SampleSegments
-
-
-async def merge_records(catalog, origin, kind, records):
-    stream = create_stream_id(origin, kind)
-    first_sequence = catalog.vector.heads.get(stream, 0) + 1
-    await catalog.merge_runs([Run(stream, first_sequence, list(map(msgspec.msgpack.encode, records)))])
+from tests.catalog.helpers import merge_records
 
 
 def create_add(digest):
@@ -30,9 +24,9 @@ def test_the_index_holds_each_live_segment_once_through_duplicate_adds_and_prune
             sampler = sampling.SegmentSampler(catalog := Catalog(database))
             for _ in range(40):
                 added.update(new_digests := generator.sample(digests, 20))
-                await merge_records(catalog, generator.randint(1, 3), Kind.ADD, map(create_add, new_digests))
+                await merge_records(catalog, generator.randint(1, 3), list(map(create_add, new_digests)))
                 pruned.update(victims := generator.sample(digests, 8))
-                await merge_records(catalog, 1, Kind.PRUNE, [Prune(b"".join(sorted(victims)), "actor", "test", 0.0)])
+                await merge_records(catalog, 1, [Prune(b"".join(sorted(victims)), "actor", "test", 0.0)])
                 adds = await sampler.sample_adds(SampleSegments(len(added - pruned), seed=0, balance=[]))
                 assert sorted(add.id for add in adds) == sorted(digest.hex() for digest in added - pruned)
 
@@ -44,7 +38,7 @@ def test_a_retry_continues_the_indexing_and_no_partial_index_is_sampled(tmp_path
     async def check_retries():
         async with open_database(tmp_path / "catalog.db") as database:
             sampler, request = sampling.SegmentSampler(catalog := Catalog(database)), SampleSegments(30, 0, [])
-            await merge_records(catalog, 1, Kind.ADD, [create_add(bytes([index] * 32)) for index in range(30)])
+            await merge_records(catalog, 1, [create_add(bytes([index] * 32)) for index in range(30)])
             for _ in range(2):
                 with pytest.raises(UnavailableError, match="indexing"):
                     await sampler.sample_adds(request)

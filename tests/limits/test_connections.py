@@ -13,7 +13,7 @@ from replayhub.transport import connection_limits
 from replayhub.transport.connection_limits import Connection, ConnectionLimiter, select_excess
 from replayhub.transport.descriptors import IP_MINTTL
 from tests.harness import publish_saved, wait_until
-from tests.monitoring.scraping import open_connection
+from tests.harness.https import open_connection
 
 DESCRIPTOR_LIMIT, MAX_COUNT, MAX_ANONYMOUS_COUNT = 640, 320, 40
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from replayhub.segment.encoding import encode_segment
 from tests.harness import create_segment
-from tests.monitoring.scraping import send_request
+from tests.harness.https import send_request
 
 DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 
@@ -37,7 +37,7 @@ def test_documented_messages_exist(shared_network):
     assert "pull" in names
     for name in names:
         nodes = shared_network.hubs[0], shared_network.sites[0]
-        assert 400 in {send_request(node.channel, "POST", f"/v1/{name}", b"?")[0] for node in nodes}, name
+        assert 400 in {send_request(node.channel, "POST", f"/v1/{name}", b"?").status for node in nodes}, name
 
 
 def test_documented_header_is_canonical():

@@ -11,7 +11,7 @@ from replayhub.errors import OverloadedError
 from replayhub.transport import request_limits
 from replayhub.transport.messages.agent import GetReceipts
 from tests.harness import create_arrays, run_cli, wait_until
-from tests.monitoring.scraping import open_connection, send_request
+from tests.harness.https import open_connection, send_request
 
 COLUMN = np.zeros(1, np.uint8)
 OPERATIONS = {
@@ -47,25 +47,25 @@ def test_batch_limit(channel):
     ("method", "path", "limit"), [("POST", "/v1/ping", 16 * 2**20), ("PUT", "/v1/segments/" + "a" * 64, 4 * 10**9)]
 )
 def test_size_limit_applies_before_the_body_is_sent(channel, method, path, limit):
-    status, body = send_request(channel, method, path, headers={"Content-Length": str(limit + 1)})
-    assert status == 413
-    assert str(limit) in json.loads(body)["message"]
+    response = send_request(channel, method, path, headers={"Content-Length": str(limit + 1)})
+    assert response.status == 413
+    assert str(limit) in json.loads(response.body)["message"]
 
 
 def test_size_limit_applies_to_a_chunked_message(channel):
-    assert send_request(channel, "POST", "/v1/ping", iter([b"{", b"}"]))[0] == 200
-    assert send_request(channel, "POST", "/v1/ping", iter([b" " * 2**20] * 17))[0] == 413
+    assert send_request(channel, "POST", "/v1/ping", iter([b"{", b"}"])).status == 200
+    assert send_request(channel, "POST", "/v1/ping", iter([b" " * 2**20] * 17)).status == 413
 
 
 def test_segment_header_limit_applies_to_its_length_prefix(channel):
     prefix = (128 * 1024).to_bytes(8, "little")
-    status, body = send_request(channel, "PUT", "/v1/segments/" + "a" * 64, prefix, {"Content-Length": "50000000"})
-    assert (status, b"the limit is 131072" in body) == (400, True)
+    response = send_request(channel, "PUT", "/v1/segments/" + "a" * 64, prefix, {"Content-Length": "50000000"})
+    assert (response.status, b"the limit is 131072" in response.body) == (400, True)
 
 
 def test_http_header_count_limit(channel):
-    assert send_request(channel, "GET", "/healthz", headers={f"x-{index}": "1" for index in range(97)})[0] == 200
-    assert send_request(channel, "GET", "/healthz", headers={f"x-{index}": "1" for index in range(98)})[0] == 431
+    assert send_request(channel, "GET", "/healthz", headers={f"x-{index}": "1" for index in range(97)}).status == 200
+    assert send_request(channel, "GET", "/healthz", headers={f"x-{index}": "1" for index in range(98)}).status == 431
 
 
 def test_one_client_with_unfinished_messages_does_not_block_another(shared_network):
@@ -75,9 +75,9 @@ def test_one_client_with_unfinished_messages_does_not_block_another(shared_netwo
     with contextlib.ExitStack() as stack:
         for _ in range(4):
             stack.enter_context(contextlib.closing(open_connection(first))).request("POST", "/v1/ping", None, headers)
-        wait_until(lambda: send_request(first, "POST", "/v1/ping", body)[0] == 429)
-        assert send_request(second, "POST", "/v1/ping", body)[0] == 200
-    wait_until(lambda: send_request(first, "POST", "/v1/ping", body)[0] == 200)
+        wait_until(lambda: send_request(first, "POST", "/v1/ping", body).status == 429)
+        assert send_request(second, "POST", "/v1/ping", body).status == 200
+    wait_until(lambda: send_request(first, "POST", "/v1/ping", body).status == 200)
 
 
 def test_concurrent_request_limit():

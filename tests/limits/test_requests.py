@@ -12,8 +12,8 @@ from replayhub.catalog.vectors import VectorSummary
 from replayhub.transport.messages import admin, agent, safety, status, sync
 from replayhub.transport.messages.base import MSGPACK_TYPE, get_request_path
 from tests.harness import publish_saved
+from tests.harness.https import open_connection
 from tests.limits.mutation import generate_mutations, mutate_bytes
-from tests.monitoring.scraping import open_connection
 
 ID = "e" * 64
 REQUESTS = [

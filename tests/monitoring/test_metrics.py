@@ -4,20 +4,20 @@ import subprocess
 import sys
 
 from tests.harness import create_segment, upload_segment
-from tests.monitoring.scraping import send_request, sum_metric
+from tests.harness.https import send_request, sum_metric
 
 
 def test_access_rule(shared_network):
     hub, site = shared_network.hubs[0], shared_network.sites[0]
     site_token, token = shared_network.create_site_channel(site, hub).kit.token, secrets.token_hex()
-    assert send_request(hub.channel, "GET", "/metrics", token=site_token)[0] == 403
+    assert send_request(hub.channel, "GET", "/metrics", token=site_token).status == 403
     for node in (hub, site):
-        assert send_request(node.channel, "GET", "/metrics")[0] == 200
-        assert send_request(node.channel, "GET", "/metrics", token=" ")[0] == 401
-        assert send_request(node.channel, "GET", "/metrics", token=token)[0] == 401
+        assert send_request(node.channel, "GET", "/metrics").status == 200
+        assert send_request(node.channel, "GET", "/metrics", token=" ").status == 401
+        assert send_request(node.channel, "GET", "/metrics", token=token).status == 401
         (node.directory / "metrics.token").write_text(f"{token}\r\n")
-        assert send_request(node.channel, "GET", "/metrics", token=token)[0] == 200
-        assert send_request(node.channel, "POST", "/v1/list-segments", token=token)[0] == 401
+        assert send_request(node.channel, "GET", "/metrics", token=token).status == 200
+        assert send_request(node.channel, "POST", "/v1/list-segments", token=token).status == 401
 
 
 def test_an_upload_is_counted_once(shared_network):

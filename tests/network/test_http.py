@@ -1,35 +1,20 @@
 """The segment routes of hubs and sites, through a plain HTTPS client."""
 
-import http.client
 import json
-import ssl
 
 import pytest
 from blake3 import blake3
 
 from tests.harness import create_segment, upload_segment, wait_until
+from tests.harness.https import send_request, start_request
+
+SEGMENTS_PATH = "/v1/segments/"
 
 
 @pytest.fixture(params=["hub", "site"])
 def channel(request, shared_network):
     site = shared_network.sites[0]
     return site.channel if request.param == "site" else shared_network.create_site_channel(site, shared_network.hubs[0])
-
-
-def start_request(channel, method, segment_id, body=None, headers=None):
-    context = ssl.create_default_context(cadata=channel.kit.ca_certificate)
-    connection = http.client.HTTPSConnection(channel.url.removeprefix("https://"), context=context, timeout=60)
-    headers = {"Authorization": f"Bearer {channel.kit.token}", **(headers or {})}
-    connection.request(method, f"/v1/segments/{segment_id}", body, headers)
-    return connection
-
-
-def send_request(*arguments, **options):
-    connection = start_request(*arguments, **options)
-    response = connection.getresponse()
-    response.body = response.read()
-    connection.close()
-    return response
 
 
 def list_temporary_files(network):
@@ -63,7 +48,7 @@ INVALID_ENCODINGS = {
 def test_invalid_segment_stores_nothing(shared_network, channel, encoding):
     body = INVALID_ENCODINGS[encoding](b"".join(create_segment(3_000_000).buffers))
     segment_id = blake3(body).hexdigest()
-    response = send_request(channel, "PUT", segment_id, body)
+    response = send_request(channel, "PUT", SEGMENTS_PATH + segment_id, body)
     assert (response.status, json.loads(response.body)["error"]) in {
         (400, "InvalidSegmentError"),
         (413, "LimitExceededError"),
@@ -73,19 +58,24 @@ def test_invalid_segment_stores_nothing(shared_network, channel, encoding):
 
 def test_wrong_hash_stores_nothing(shared_network, channel):
     segment, claimed_id = create_segment(3_000_000), create_segment().id
-    assert send_request(channel, "PUT", claimed_id, b"".join(segment.buffers)).status == 422
+    assert send_request(channel, "PUT", SEGMENTS_PATH + claimed_id, b"".join(segment.buffers)).status == 422
     assert_not_stored(shared_network, claimed_id)
     assert_not_stored(shared_network, segment.id)
 
 
 def test_oversized_upload_is_refused_before_its_body(channel):
-    assert send_request(channel, "PUT", create_segment().id, headers={"Content-Length": str(10**13)}).status == 413
+    assert (
+        send_request(
+            channel, "PUT", SEGMENTS_PATH + create_segment().id, headers={"Content-Length": str(10**13)}
+        ).status
+        == 413
+    )
 
 
 def test_interrupted_upload_stores_nothing(shared_network, channel):
     segment = create_segment(3_000_000)
     body = b"".join(segment.buffers)[:-1]
-    connection = start_request(channel, "PUT", segment.id, body, {"Content-Length": str(segment.size)})
+    connection = start_request(channel, "PUT", SEGMENTS_PATH + segment.id, body, {"Content-Length": str(segment.size)})
     wait_until(lambda: list_temporary_files(shared_network))
     connection.close()
     assert_not_stored(shared_network, segment.id)
@@ -93,10 +83,10 @@ def test_interrupted_upload_stores_nothing(shared_network, channel):
 
 def test_invalid_token_and_unknown_ids_are_refused(shared_network, channel):
     segment, headers = create_segment(), {"Authorization": "Bearer invalid"}
-    assert send_request(channel, "PUT", segment.id, b"".join(segment.buffers), headers).status == 401
-    assert send_request(channel, "GET", segment.id, headers=headers).status == 401
-    assert send_request(channel, "GET", segment.id).status == 404
-    assert send_request(channel, "GET", segment.id[:-1]).status == 400
+    assert send_request(channel, "PUT", SEGMENTS_PATH + segment.id, b"".join(segment.buffers), headers).status == 401
+    assert send_request(channel, "GET", SEGMENTS_PATH + segment.id, headers=headers).status == 401
+    assert send_request(channel, "GET", SEGMENTS_PATH + segment.id).status == 404
+    assert send_request(channel, "GET", SEGMENTS_PATH + segment.id[:-1]).status == 400
     assert_not_stored(shared_network, segment.id)
 
 
@@ -104,7 +94,7 @@ def test_range_requests(channel):
     segment = create_segment(3_000_000)
     data = b"".join(segment.buffers)
     upload_segment(channel, segment)
-    wait_until(lambda: send_request(channel, "GET", segment.id).body == data)
+    wait_until(lambda: send_request(channel, "GET", SEGMENTS_PATH + segment.id).body == data)
 
     size = segment.size
     ranges = {
@@ -115,7 +105,7 @@ def test_range_requests(channel):
         f"3-{size}": (3, size),
     }
     for text, (start, stop) in ranges.items():
-        response = send_request(channel, "GET", segment.id, headers={"Range": f"bytes={text}"})
+        response = send_request(channel, "GET", SEGMENTS_PATH + segment.id, headers={"Range": f"bytes={text}"})
         assert (response.status, response.headers["Content-Range"]) == (206, f"bytes {start}-{stop - 1}/{size}")
         assert response.body == data[start:stop]
-    assert send_request(channel, "GET", segment.id, headers={"Range": f"bytes={size}-"}).status == 416
+    assert send_request(channel, "GET", SEGMENTS_PATH + segment.id, headers={"Range": f"bytes={size}-"}).status == 416

@@ -21,7 +21,7 @@ from tests.harness import (
     upload_segment,
     wait_until,
 )
-from tests.monitoring.scraping import sum_metric
+from tests.harness.https import sum_metric
 
 IDLE_CONNECTION_COUNT = 6  # An allowance for keep-alive connections: two of the client, and those of other nodes.
 

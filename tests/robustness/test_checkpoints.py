@@ -7,7 +7,7 @@ import pytest
 from benchmarks.scale.history import open_database
 from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.concurrency import run_in_thread
-from tests.catalog.helpers import run_async
+from tests.harness.coroutines import run_async
 
 
 @run_async

@@ -11,7 +11,7 @@ from replayhub.node.schemas import enforce_schema
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.safety import ListSchemas, SetSchema
 from tests.harness import create_arrays, publish_saved, run_cli, upload_segment, wait_until
-from tests.monitoring.scraping import sum_metric
+from tests.harness.https import sum_metric
 
 COLUMNS = {"observation": ColumnSchema("U8")}
 SCHEMA_TOML = """\ufeff[columns]\r

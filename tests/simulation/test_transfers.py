@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -26,25 +25,14 @@ from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.service import Download
+from tests.harness.coroutines import run_simulated
 from tests.harness.scripted_world import run_script
 from tests.simulation.disk import Directory, Disk, SimulatedVolume
-from tests.simulation.loop import SimulatedLoop
 
 CHUNK_BYTES = 250_000
 SEGMENT = encode_segment({"payload": np.arange(1_500_000)}, "task")
 DATA = b"".join(SEGMENT.buffers)
 SIZE = len(DATA)
-
-
-def run_simulated(test):
-    @functools.wraps(test)
-    def run_test(**parameters):
-        loop = SimulatedLoop()
-        task = loop.create_task(test(**parameters))
-        loop.run_until(lambda: task.done() or loop.time() > 1000)
-        task.result()
-
-    return run_test
 
 
 async def run_blocking(function):

@@ -1,30 +1,12 @@
 """Admission pools (R18), in simulated time."""
 
 import asyncio
-import functools
 import random
 
 from replayhub.concurrency import cancel_tasks
 from replayhub.errors import OverloadedError
 from replayhub.transport.admission import AdmissionPool
-from tests.simulation.loop import SimulatedLoop
-
-
-def run_simulated(test):
-    @functools.wraps(test)
-    def run_test(**arguments):
-        async def run_and_clean_up():
-            try:
-                await test(**arguments)
-            finally:
-                await cancel_tasks(asyncio.all_tasks() - {asyncio.current_task()})
-
-        loop = SimulatedLoop()
-        task = loop.create_task(run_and_clean_up())
-        loop.run_until(task.done)
-        task.result()
-
-    return run_test
+from tests.harness.coroutines import run_simulated
 
 
 def create_pool(**options):

@@ -20,7 +20,8 @@ from replayhub.transport.chunk_scheduler import (
     ChunkScheduler,
 )
 from replayhub.transport.service import SegmentSource
-from tests.transport.test_admission import create_pool, run_simulated
+from tests.harness.coroutines import run_simulated
+from tests.transport.test_admission import create_pool
 
 PAYLOAD = memoryview(bytes(READ_CHUNK_BYTES))
 

@@ -1,3 +1,0 @@
-from tests.network.conftest import shared_network, unique_name
-
-__all__ = ["shared_network", "unique_name"]
