@@ -122,7 +122,7 @@ def get_status(node: LocalNode) -> HubStatus | SiteStatus:
 
 def create_site_channel(site: LocalNode, hub: LocalNode) -> BlockingChannel:
     """Return a channel to `hub` with the token of `site`, which need not be running."""
-    channel, token = hub.create_channel(), NodeDirectory(site.directory).token_path.read_text().strip()
+    channel, token = hub.create_channel(), NodeDirectory(site.directory).load_token()
     return BlockingChannel(msgspec.structs.replace(channel.kit, token=token), channel.url)
 
 

@@ -3,15 +3,13 @@
 import contextlib
 import itertools
 
-import msgspec
-
 import replayhub
 from replayhub.demo.fault_proxy import FaultProxy
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNetwork, reserve_ports
 from replayhub.deployment.provision import ADMIN_KIT_NAME, provision_network
-from replayhub.transport.blocking import BlockingChannel
+from tests.harness.access import create_channel
 from tests.harness.commands import run_cli
 from tests.harness.node import Node
 from tests.harness.waiting import wait_until
@@ -83,8 +81,7 @@ class Network(LocalNetwork):
 
     def create_site_channel(self, site, hub):
         """Return a channel to `hub` with the token of `site`. Link faults do not affect it."""
-        token = NodeDirectory(site.directory).token_path.read_text().strip()
-        return BlockingChannel(msgspec.structs.replace(hub.channel.kit, token=token), hub.channel.url)
+        return create_channel(hub, NodeDirectory(site.directory).load_token())
 
     def list_holders(self, segment_id):
         """Return the running hubs that have a replica file of the segment."""
