@@ -1,17 +1,26 @@
 """Variant: a site uploads to the segment's first home, not to its nearest hub. See journal/upload-route.md."""
 
+from contextvars import ContextVar
 from unittest.mock import patch
 
-from replayhub.node.links import HubLink
 from replayhub.node.placement import Placement
-from replayhub.site.uploader import Uploader
+from replayhub.site import uploader
 
-list_nearest_first = Uploader._list_hubs
-
-
-def list_homes_first(uploader: Uploader, segment_id: str) -> list[HubLink]:
-    ranking = Placement.from_settings(uploader._node.catalog.settings).rank_hubs(segment_id)
-    return sorted(list_nearest_first(uploader, segment_id), key=lambda link: ranking.index(link.name))
+hub_ranking = ContextVar("hub_ranking")
+save_segment, upload_hedged = uploader.Uploader._save_segment, uploader.upload_hedged
 
 
-patch.object(Uploader, "_list_hubs", list_homes_first).start()
+async def save_with_ranking(self, upload, read_chunks):
+    hub_ranking.set(Placement.from_settings(self._node.catalog.settings).rank_hubs(upload.id))
+    await save_segment(self, upload, read_chunks)
+
+
+async def upload_to_first_home(upload, read_chunks, list_hubs, monitor):
+    def list_homes_first():
+        return sorted(list_hubs(), key=lambda link: hub_ranking.get().index(link.name))
+
+    await upload_hedged(upload, read_chunks, list_homes_first, monitor)
+
+
+patch.object(uploader.Uploader, "_save_segment", save_with_ranking).start()
+patch.object(uploader, "upload_hedged", upload_to_first_home).start()

@@ -27,7 +27,7 @@ def select_second_hub(node, segment_id, first_hub_name):
 
 
 async def send_both_copies(uploader, upload, read_chunks):
-    first_hub = uploader._list_hubs(upload.id)[0]
+    first_hub = uploader._list_hubs()[0]
     second_hub = select_second_hub(uploader._node, upload.id, first_hub.name)
     await gather_all(
         first_hub.channel.put_segment(upload, read_chunks(0, upload.size)),

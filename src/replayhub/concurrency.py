@@ -45,6 +45,25 @@ async def run_in_thread(function: Callable[[], T], /) -> T:
     return await defer_cancellation(asyncio.get_running_loop().run_in_executor(None, function))
 
 
+class TimedRunner:
+    """A `BlockingRunner` that knows how long its functions have been waiting."""
+
+    def __init__(self, run_blocking: BlockingRunner) -> None:
+        self._run_blocking = run_blocking
+        self._start_times: list[float] = []
+
+    async def __call__(self, function: Callable[[], T], /) -> T:
+        self._start_times.append(start_time := get_time())
+        try:
+            return await self._run_blocking(function)
+        finally:
+            self._start_times.remove(start_time)
+
+    def get_backlog_seconds(self) -> float:
+        """Return the age of the oldest unfinished call."""
+        return get_time() - self._start_times[0] if self._start_times else 0.0
+
+
 async def cancel_tasks(tasks: Iterable["asyncio.Future[Any]"]) -> None:
     """Cancel `tasks`, wait for their cleanup and discard their outcomes."""
     tasks = list(tasks)

@@ -63,6 +63,7 @@ class FakeHub(HubLink):
 
     async def call(self, request, _timeout_seconds):
         self.requests.append(request)
+        await asyncio.sleep(3600 if self.fault == "frozen" else 0)
 
     async def put_segment(self, upload, chunks):
         self.uploads.append(upload)
@@ -78,7 +79,7 @@ class FakeHub(HubLink):
                 if self.fault == "reset":
                     self.fault = None
                     raise UnreachableError("Connection reset.")
-                await asyncio.sleep({"frozen": 3600, "slow": 0.2}[self.fault])
+                await asyncio.sleep({"frozen": 3600, "paused": 6, "slow": 0.2}[self.fault])
             await self._limiter.consume(len(chunk))
             offset += len(chunk)
             self.transferred_bytes += len(chunk)
@@ -170,11 +171,10 @@ async def test_suspended_download_frees_the_link_and_resumes_at_its_offset():
 @run_simulated
 async def test_hedges_stop_when_the_first_hub_recovers():
     site = FakeSite(4)
+    site.hubs[0].fault, site.hubs[0].call = "paused", AsyncMock(side_effect=UnreachableError("Timeout."))
     upload = asyncio.create_task(site.upload_segment())
-    await asyncio.sleep(8)
-    site.hubs[0].is_up = False
-    await asyncio.sleep(1)
-    site.hubs[0].is_up = True
+    await asyncio.sleep(15)
+    site.hubs[0].fault = None
     await upload
     assert SIZE < site.get_transferred_bytes() < 1.1 * SIZE
 
@@ -307,5 +307,4 @@ async def test_first_upload_stops_waiting_for_two_silent_hubs(is_third_hub_late)
     for hub in silent_hubs:
         hub.is_up = False
     site.hubs[:] = [third_hub]
-    with pytest.raises(UnavailableError, match="retry") if is_third_hub_late else contextlib.nullcontext():
-        await asyncio.wait_for(upload, 4)
+    await asyncio.wait_for(upload, 4)

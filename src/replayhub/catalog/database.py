@@ -16,7 +16,7 @@ import apsw
 import msgspec
 
 from replayhub.catalog.integrity import enable_table_checksums, maintain_table_checksum, read_file_epoch
-from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation
+from replayhub.concurrency import BlockingRunner, Signal, TimedRunner, defer_cancellation
 from replayhub.errors import ConfigurationError, ReplayHubError, StorageFullError, UnavailableError
 
 T = TypeVar("T")
@@ -93,7 +93,7 @@ class Database(Reader):
 
         `record_commit` receives the commit count after each commit. `release_reserve` is called when the disk is full.
         """
-        self._run_blocking = run_blocking
+        self.runner = TimedRunner(run_blocking)
         self._record_commit = record_commit
         self._release_reserve = release_reserve
         self._queue: list[_Write] = []
@@ -192,7 +192,7 @@ class Database(Reader):
             _fail_writes(batch + self._queue, UnavailableError("The node is stopping."))
 
     async def _run_checkpoint(self) -> None:
-        frame_count, copied_count = await self._run_blocking(self._writer.wal_checkpoint)
+        frame_count, copied_count = await self.runner(self._writer.wal_checkpoint)
         if copied_count == frame_count >= 0:
             self._file_epoch = self._writer.pragma("application_id")
 
@@ -233,7 +233,7 @@ class Database(Reader):
         # cancellation they stay there until the node has stopped: the commit may have succeeded without its callbacks.
         self._connection.execute("BEGIN; SELECT 1 FROM node_state LIMIT 1").fetchall()
         try:
-            await self._run_blocking(commit)
+            await self.runner(commit)
         except apsw.FullError:
             self._connection.execute("ROLLBACK")
             raise

@@ -157,8 +157,9 @@ class Repairer:
         for replica in replicas:
             ranking, holders = placement.rank_hubs(replica.id), survey.holders[replica.id]
             plan = plan_repair(own_name, ranking, holders, replica.partner, availability)
-            for name in plan.acquirers:
-                acquisitions[name].append(replica)
+            if replica.id not in self._node.durable_files.incoming_ids:  # Otherwise its upload still sends a copy.
+                for name in plan.acquirers:
+                    acquisitions[name].append(replica)
             if plan.vouchers and replica.id in listed:
                 evictions[tuple(sorted(plan.vouchers))].append(replica)
             outcome = settled if plan.is_settled and replica.id in listed else unsettled

@@ -129,7 +129,11 @@ class Node(abc.ABC):
         if reason := self.get_not_ready_reason():
             raise UnavailableError(f"{self.name} {reason}.")
 
-    async def handle_ping(self, _principal: Principal, _request: Ping) -> Empty:
+    async def handle_ping(self, _principal: Principal, request: Ping) -> Empty:
+        runners = self.durable_files.incoming_runner, self.database.runner
+        seconds = max(runner.get_backlog_seconds() for runner in runners)
+        if 0 < request.disk_timeout_seconds < seconds:
+            raise UnavailableError(f"A write has waited {seconds:.1f} s for the disk of {self.name}.")
         return Empty()
 
     async def handle_corruption_report(self, _principal: Principal, request: ReportCorruption) -> Empty:

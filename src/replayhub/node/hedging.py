@@ -1,45 +1,53 @@
-"""Failover and hedging: a failed hub is replaced at once, and a slow one as soon as it is unusually slow."""
+"""Failover and hedging: a failed hub is replaced at once, and a silent or slow one gets a concurrent attempt."""
 
 import asyncio
 import contextlib
-from collections import deque
-from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
 import msgspec
 
 from replayhub.concurrency import cancel_tasks, get_time
-from replayhub.errors import NotFoundError, ReplayHubError, SegmentPrunedError, UnavailableError
+from replayhub.errors import NotFoundError, ReplayHubError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.node.links import HubLink
-from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
+from replayhub.node.progress import (
+    CHECK_INTERVAL_SECONDS,
+    SLOW_TRANSFER_SECONDS,
+    STALL_SECONDS,
+    ProgressDeadline,
+    ThroughputMonitor,
+)
 from replayhub.store.chunks import ChunkReader
 from replayhub.store.volume import Chunk
-from replayhub.transport.messages.base import Upload
+from replayhub.transport.messages.base import MAX_WAIT_SECONDS, Upload
+from replayhub.transport.messages.sync import Ping
+from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
 C = TypeVar("C")
 T = TypeVar("T")
 
 MAX_CONCURRENT_ATTEMPTS = 3
-SILENCE_SECONDS = 5.0
+PROBES_PER_TIMEOUT = 5
+LINK_QUEUE_BYTES = 12_000_000  # A probe may wait behind this much data: 0.1 s at 1 Gbit/s, and 24 s at 4 Mbit/s.
+DISK_QUEUE_BYTES = 20_000_000  # More than the writes that one transfer may have in progress.
+INITIAL_PROBE_TIMEOUT_SECONDS = 5.0
 
 
 async def run_hedged(
-    attempt: Callable[[C], Coroutine[Any, Any, T]],
-    candidates: Iterable[C],
-    delay_seconds: float,
-    may_hedge: Callable[[], bool] = lambda: True,
+    attempt: Callable[[C], Coroutine[Any, Any, T]], candidates: Iterable[C | None], delay_seconds: float
 ) -> T:
     """Return the first successful `attempt`, and cancel the others.
 
-    The next candidate is tried when an attempt fails, or after `delay_seconds` for each one that is running.
+    The next candidate is taken when an attempt fails, or after `delay_seconds` for each one that is running.
+    A candidate of None starts no attempt.
     """
-    untried = deque(candidates)
+    untried = iter(candidates)
     running: list[asyncio.Task[T]] = []
     errors: list[ReplayHubError] = []
     try:
-        while untried or running:
-            if len(running) < (MAX_CONCURRENT_ATTEMPTS if may_hedge() else 1) and untried:
-                running.append(asyncio.create_task(attempt(untried.popleft())))
+        while (candidate := next(untried, None)) is not None or running:
+            if candidate is not None:
+                running.append(asyncio.create_task(attempt(candidate)))
             await asyncio.wait(running, timeout=delay_seconds * len(running), return_when=asyncio.FIRST_COMPLETED)
             for task in [task for task in running if task.done()]:
                 running.remove(task)
@@ -60,60 +68,97 @@ def select_error(errors: list[ReplayHubError]) -> ReplayHubError:
     return min(errors, key=lambda error: isinstance(error, NotFoundError), default=default)
 
 
-async def upload_hedged(
-    upload: Upload, read_chunks: ChunkReader, list_hubs: Callable[[], list[HubLink]], monitor: ThroughputMonitor
-) -> None:
-    """Send a segment to the best hub, and also to the next one whenever every running attempt is overdue.
+class _Attempt:
+    """Watches an upload to one hub. Buffers can absorb a whole segment and hide a fault, so it also probes the hub."""
 
-    Fail once all running attempts wait for silent hubs and a retry has a better one.
-    """
-    untried = list_hubs()
-    deadlines: dict[HubLink, ProgressDeadline] = {}
+    def __init__(self, deadline: ProgressDeadline, monitor: ThroughputMonitor) -> None:
+        self.deadline = deadline
+        self.is_superseded = False
+        self._is_refused = False
+        self._contact_time = get_time()
+        self._timeout_seconds = disk_seconds = INITIAL_PROBE_TIMEOUT_SECONDS
+        if samples := monitor.get_samples():  # The fastest one is closest to the rate at which a link's queue drains.
+            self._timeout_seconds = max(STALL_SECONDS, LINK_QUEUE_BYTES * min(samples))
+            disk_seconds = max(STALL_SECONDS, monitor.estimate_seconds(DISK_QUEUE_BYTES))
+        self._probe = Ping(disk_timeout_seconds=min(disk_seconds, MAX_WAIT_SECONDS))
 
-    def is_redundant(deadline: ProgressDeadline) -> bool:
-        return any(
-            deadline.transferred_bytes < other.transferred_bytes < upload.size and not other.is_overdue
-            for other in deadlines.values()
-        )
+    @property
+    def silence_seconds(self) -> float:
+        """The time since the connection accepted a chunk, or the hub answered a probe."""
+        return get_time() - self._contact_time
 
-    async def generate_body(deadline: ProgressDeadline) -> AsyncGenerator[Chunk, None]:
-        async with contextlib.aclosing(read_chunks(0, upload.size)) as chunks:
+    @property
+    def is_overdue(self) -> bool:
+        return self._is_refused or self.deadline.is_expired or self.silence_seconds > self._timeout_seconds
+
+    def _record_contact(self) -> None:
+        self._timeout_seconds = max(self._timeout_seconds, 2 * self.silence_seconds)  # That silence was no fault.
+        self._contact_time = get_time()
+
+    async def probe_hub(self, link: HubLink) -> None:
+        """Probe until the hub refuses. That is final, because a slow disk seems to recover with each burst it takes."""
+        while not self._is_refused:
+            await asyncio.sleep(self._timeout_seconds / PROBES_PER_TIMEOUT)
+            try:
+                await link.channel.call(self._probe, self._timeout_seconds + DEFAULT_CALL_TIMEOUT_SECONDS)
+                self._record_contact()
+            except ReplayHubError as error:
+                self._is_refused = not isinstance(error, UnreachableError)
+
+    async def generate_body(
+        self, chunks: AsyncGenerator[Chunk, None], attempts: Iterable["_Attempt"]
+    ) -> AsyncGenerator[Chunk, None]:
+        """Yield `chunks`, and fail once one of `attempts` is ahead and not overdue."""
+        async with contextlib.aclosing(chunks):
             while True:
-                with deadline.pause():  # A wait for the source says nothing about the hub.
+                with self.deadline.pause():  # A wait for the source says nothing about the hub.
                     chunk = await anext(chunks, None)
                 if chunk is None:
                     return
-                if is_redundant(deadline):
+                sent_bytes = self.deadline.transferred_bytes
+                if any(other.deadline.transferred_bytes > sent_bytes and not other.is_overdue for other in attempts):
+                    self.is_superseded = True
                     raise UnavailableError("The upload continues at a hub that has received more of it.")
-                deadline.record_progress(len(chunk))
+                self.deadline.record_progress(len(chunk))
+                self._record_contact()
                 yield chunk
 
+
+async def upload_hedged(
+    upload: Upload, read_chunks: ChunkReader, list_hubs: Callable[[], list[HubLink]], monitor: ThroughputMonitor
+) -> None:
+    """Send a segment to the best hub, and also to the best remaining one whenever every running attempt is overdue.
+
+    An overdue attempt may only be behind a saturated link, so the one that has sent the most is never abandoned.
+    """
+    attempts: dict[HubLink, _Attempt] = {}
+    tried_links: set[HubLink] = set()
+
+    def select_hubs() -> Iterator[HubLink | None]:
+        while True:
+            sending_count = sum(attempt.silence_seconds < SLOW_TRANSFER_SECONDS for attempt in attempts.values())
+            if sending_count < MAX_CONCURRENT_ATTEMPTS and all(attempt.is_overdue for attempt in attempts.values()):
+                yield next((link for link in list_hubs() if link not in tried_links), None)
+            else:
+                yield None
+
     async def send_segment(link: HubLink) -> None:
-        untried.remove(link)
-        overdue_links = list(deadlines)
+        tried_links.add(link)
+        overdue_links = list(attempts)
         request = msgspec.structs.replace(upload, slow_hub=overdue_links[0].name if overdue_links else None)
-        with monitor.track_transfer(link, upload.size) as deadlines[link]:
+        with monitor.track_transfer(link, upload.size) as deadline:
+            attempt = attempts[link] = _Attempt(deadline, monitor)
+            probes = asyncio.create_task(attempt.probe_hub(link))
             try:
-                async with contextlib.aclosing(generate_body(deadlines[link])) as body:
+                body = attempt.generate_body(read_chunks(0, upload.size), attempts.values())
+                async with contextlib.aclosing(body):
                     await link.channel.put_segment(request, body)
             finally:
-                del deadlines[link]
-        for competitor in (link, *filter(deadlines.__contains__, overdue_links)):
+                del attempts[link]
+                await cancel_tasks([probes])
+                if attempt.is_superseded:  # Its hub has not failed, and may be needed again.
+                    tried_links.remove(link)
+        for competitor in (link, *filter(attempts.__contains__, overdue_links)):
             competitor.record_upload(is_overtaken=competitor is not link)
 
-    def may_hedge() -> bool:
-        is_stalled = deadlines and all(deadline.is_overdue and _is_silent(link) for link, deadline in deadlines.items())
-        if is_stalled and (hubs := set(list_hubs())) and hubs.isdisjoint(untried):
-            raise UnavailableError(f"Hub {next(iter(deadlines)).name} is silent. A retry can use another hub.")
-        # A saturated link fails the syncs with all hubs. One counts against a hub only if another hub still answers.
-        is_other_hub_up = any(link.is_up for link in untried)
-        return all(
-            deadline.is_expired or (deadline.is_overdue and _is_silent(link) and is_other_hub_up)
-            for link, deadline in deadlines.items()
-        )
-
-    await run_hedged(send_segment, untried.copy(), CHECK_INTERVAL_SECONDS, may_hedge)
-
-
-def _is_silent(link: HubLink) -> bool:
-    return not link.is_up and get_time() - (link.last_contact_time or 0.0) > SILENCE_SECONDS
+    await run_hedged(send_segment, select_hubs(), CHECK_INTERVAL_SECONDS)

@@ -87,8 +87,8 @@ class ProgressDeadline:
         stall_time = get_time() + STALL_SECONDS + self._get_allowed_seconds(min(self._size, BUFFERED_BYTES))
         if self.transferred_bytes < self._size:
             self._end_time = min(stall_time, self._end_time + self._get_allowed_seconds(byte_count))
-        else:  # A hub answers only after its own transfer to a second hub, which may lag behind.
-            self._end_time = stall_time + self._monitor.estimate_seconds(self._size) / 2
+        else:  # A hub answers only after its own transfer to a second hub, which it may have to repeat.
+            self._end_time = stall_time + self._monitor.estimate_seconds(self._size)
 
     @contextlib.contextmanager
     def pause(self) -> Iterator[None]:

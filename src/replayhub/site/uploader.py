@@ -56,7 +56,7 @@ class Uploader:
         """Return why an entry that the schemas allow is not saved yet."""
         if reason := self._node.get_not_ready_reason():
             return f"The site {reason}."
-        if not self._list_hubs(entry.upload.id):
+        if not self._list_hubs():
             return " ".join(["No hub can save it.", *map(_describe_unusable_hub, self._node.links)])
         state = "Uploading." if entry.upload.id in self._start_times else "Waiting for an upload slot."
         return f"{state} The last attempt failed: {entry.last_error}" if entry.last_error else state
@@ -71,7 +71,7 @@ class Uploader:
             return None
         return next((incoming for incoming in self._outbox.arrivals if incoming.id not in self._active_ids), None)
 
-    def _list_hubs(self, _segment_id: str) -> list[HubLink]:
+    def _list_hubs(self) -> list[HubLink]:
         links = filter(self._egress.may_upload_to, self._mirror.rank_hubs(by_distance=True))
         return [link for link in links if link.is_accepting and link.state and link.state.has_peer]
 
@@ -81,7 +81,7 @@ class Uploader:
         self._active_ids.add(upload.id)
         try:
             self._node.catalog.check_not_pruned(upload.id)
-            await self._node.links.changed.wait_until(lambda: self._list_hubs(upload.id))
+            await self._node.links.changed.wait_until(self._list_hubs)
             with self._open_entry(upload.id) as read_chunks:
                 await self._save_segment(upload, read_chunks)
             if self._retry_seconds > FIRST_RETRY_SECONDS:
@@ -134,7 +134,7 @@ class Uploader:
         await self._egress.check_upload(upload, read_chunks)
         self._start_times[upload.id] = get_time()
         try:
-            await upload_hedged(upload, start_transmission, lambda: self._list_hubs(upload.id), self._throughput)
+            await upload_hedged(upload, start_transmission, self._list_hubs, self._throughput)
         finally:
             del self._start_times[upload.id]
 

@@ -5,7 +5,7 @@ import functools
 import math
 from collections.abc import AsyncIterator, Iterable
 
-from replayhub.concurrency import BlockingRunner
+from replayhub.concurrency import BlockingRunner, TimedRunner
 from replayhub.errors import InvalidRequestError, StorageFullError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
@@ -23,11 +23,12 @@ class SegmentFiles:
         self.volume = volume
         self.run_blocking = run_blocking
         self.incoming_bytes = 0
-        self._incoming_count = 0
+        self.incoming_ids: list[str] = []  # One item for each open transfer.
+        self.incoming_runner = TimedRunner(run_blocking)  # Its calls are short: one block, or one sync.
 
     def _get_block_allowance(self) -> int:
         """Return how many blocks of memory each incoming segment may hold now."""
-        return min(MAX_TRANSFER_BLOCK_COUNT, math.ceil(SHARED_BLOCK_COUNT / self._incoming_count))
+        return min(MAX_TRANSFER_BLOCK_COUNT, math.ceil(SHARED_BLOCK_COUNT / len(self.incoming_ids)))
 
     def get_spare_bytes(self) -> int:
         return self.volume.get_free_bytes() - self.incoming_bytes - CATALOG_RESERVE_BYTES
@@ -41,16 +42,18 @@ class SegmentFiles:
                 f"The segment needs {size} bytes, but the disk has {max(0, spare_bytes)} to spare. Free disk space."
             )
         self.incoming_bytes += size
-        self._incoming_count += 1
+        self.incoming_ids.append(segment_id)
         created: list[TemporaryFile] = []  # Filled by the thread, so that a cancelled creation is cleaned up too.
         try:
-            await self.run_blocking(lambda: created.append(self.volume.create_temporary_file()))
-            incoming = IncomingSegment(verifier, self.volume, created[0], self.run_blocking, self._get_block_allowance)
+            await self.incoming_runner(lambda: created.append(self.volume.create_temporary_file()))
+            incoming = IncomingSegment(
+                verifier, self.volume, created[0], self.incoming_runner, self._get_block_allowance
+            )
             with contextlib.closing(incoming):
                 yield incoming
         finally:
             self.incoming_bytes -= size
-            self._incoming_count -= 1
+            self.incoming_ids.remove(segment_id)
             if created:
                 await self.run_blocking(created[0].close)
 
