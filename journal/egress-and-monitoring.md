@@ -16,6 +16,16 @@ An exact answer needs a synced row before each upload's first byte, which puts a
 publication. Chosen: remember transmissions in memory, and presume that every entry of an earlier process was sent. The
 error is an unnecessary prune. The exact variant was not built or timed.
 
+## What a restored backup must not undo
+
+Discards first travelled in the periodic report, so the command could exit with 0 while only the site's disk knew of them.
+Refusing a discard at a cut-off site was rejected: deleting the file is urgent exactly then. Chosen: delete, report at once,
+read the report back from the hubs, and name the ID as needing a prune unless two store it. The list kept the latest 10,000
+discards, which also forgot acknowledged ones. It now keeps the first 10,000, and later ones need a prune.
+
+A backup also brought back an agent token that `kit reissue` had replaced. The report now carries the hashes of replaced
+tokens. A restored site accepts such a token until it has recovered, while it serves no segment.
+
 ## Access to metrics
 
 Open metrics would show hospital and agent names on a public port. Requiring the operator's token would put the

@@ -42,13 +42,12 @@ Every change to an existing test from `3cfbc25` to `6710ca4` is at least as stri
 
 ## Left open
 
-- **A mapped segment is only as good as the site's disk.** The kernel may read any page again after it was hashed. A
-  block that changes silently then reaches the agent, and an unreadable one raises SIGBUS. Only a copy prevents both
-  (`memory_map = false`), and a pull of 15 GB would then need that much memory.
+- **A mapped segment was only as good as the site's disk.** Agents now copy and hash it at the first access
+  ([cache-verification.md](cache-verification.md)).
 - **ext4 with `data=journal` accepts `O_DIRECT` and reads the page cache** [4]. The flipped bit was not found there.
 - **ZFS was not run.** Its `fallocate` makes a sparse file [5], so `reserve` holds no space.
 - **A restored site uploads segments that were discarded after its backup.** Holding its outbox would break P1 for the
-  others. Sites now report their discards to the hubs, which leaves only a disk that is lost before that report.
+  others. Sites now report their discards to the hubs, and the command fails unless two store them.
 - **A name that can be neither opened nor replaced** keeps its segment at one copy until the file system is repaired.
 - **blake3 panics if it cannot start a thread** [3]. That is before anything is sent or marked as yielded.
 

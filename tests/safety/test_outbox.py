@@ -31,7 +31,7 @@ def test_an_unsent_entry_needs_a_prune_only_after_a_restart(start_network, resta
         site.kill()
         site.start()
     network.heal_links()
-    wait_until(lambda: site.get_status().held_count == 1)
+    wait_until(lambda: (status := site.get_status()).held_count == 1 and all(link.is_up for link in status.links))
     unconfirmed = run_cli("outbox", "discard", "--all", "--kit", network.get_agent_kit(), expected_exit_code=1)
     assert "--yes" in unconfirmed.stderr
     assert discard_entries(network, "--task", "spleen", expected_exit_code=0)["discarded_ids"] == []
@@ -65,7 +65,7 @@ def test_restored_outbox_omits_only_what_was_discarded_after_the_backup(start_ne
     network = start_network(2, 1, use_proxy=True)
     site, agent, arrays = network.sites[0], network.open_agent("writer"), create_arrays()
     isolate_site(network)
-    discard_entries(network, agent.publish(arrays, "liver").segment_id, expected_exit_code=0)
+    discard_entries(network, agent.publish(arrays, "liver").segment_id, expected_exit_code=1)
     republished_id = agent.publish(arrays, "liver").segment_id
     discarded_id = agent.publish(create_arrays(), "liver").segment_id
     site.kill()
@@ -109,5 +109,5 @@ def test_listing_spans_pages(start_network):
     table, reasons = run_cli("outbox", "list", "--kit", network.get_agent_kit()).stdout.split("\n\n")
     assert sorted(line.split()[0] for line in table.splitlines()[1:]) == expected_ids
     assert "No hub can save it. hub-1: Cannot reach" in reasons
-    assert discard_entries(network, "--agent", "writer", expected_exit_code=0)["discarded_ids"] == expected_ids
+    assert discard_entries(network, "--agent", "writer", expected_exit_code=1)["discarded_ids"] == expected_ids
     assert network.sites[0].get_status().outbox_bytes == 0

@@ -88,7 +88,7 @@ def discard_entries(
     timeout_seconds: float,
     as_json: bool,
 ) -> None:
-    """Delete unsaved segments. Exits with 1 if one may have reached a hub, and so needs a prune."""
+    """Delete unsaved segments. Exits with 1 if one needs a prune: it may have reached a hub, or still could."""
     if bool(segment_ids) == bool(tasks or agent_name or only_held or selects_all):
         raise click.UsageError("Give either IDs, or at least one of --task, --agent, --held and --all.")
     connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
@@ -118,5 +118,8 @@ def discard_entries(
 def _describe_result(result: DiscardResult) -> str:
     lines = [f"Discarded {format_count(len(result.discarded_ids), 'segment')}."]
     if result.needs_prune_ids:
-        lines += ["These may have reached a hub. To recall them, an operator must run 'replayhub prune ID...':"]
+        lines += [
+            "These may have reached a hub, or could from a restored backup, since two hubs do not store the discard.",
+            "To recall them, an operator must run 'replayhub prune ID...':",
+        ]
     return "\n".join(lines + result.needs_prune_ids)

@@ -71,6 +71,7 @@ class CredentialRenewer:
         if isinstance(self._node, Site):
             token_hash = self._directory.load_agent_token_hash()
             self._node.options = dataclasses.replace(self._node.options, agent_token_hash=token_hash)
+            await self._node.agent_tokens.record_current(token_hash)
 
     async def _renew_certificate(self) -> None:
         path = self._directory.certificate_path

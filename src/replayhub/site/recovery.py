@@ -9,6 +9,7 @@ from replayhub.errors import UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import run_hedged
 from replayhub.node.links import HubLink, call_each
+from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.egress import Egress
 from replayhub.site.mirror import CatalogMirror
@@ -26,13 +27,16 @@ def is_registered(node: Node) -> bool:
 
 
 class SiteRecovery:
-    def __init__(self, node: Node, cursors: CursorStore, mirror: CatalogMirror, egress: Egress) -> None:
+    def __init__(
+        self, node: Node, cursors: CursorStore, mirror: CatalogMirror, egress: Egress, tokens: AgentTokens
+    ) -> None:
         self._node = node
         self._catalog = node.catalog
         self._links = node.links
         self._cursors = cursors
         self._mirror = mirror
         self._egress = egress
+        self._tokens = tokens
         self._exchange_counts: dict[HubLink, int] = {}
 
     async def maintain_registration(self) -> None:
@@ -67,12 +71,14 @@ class SiteRecovery:
         reports = await call_each((link for link in links if link.error is None), GetSiteReport())
         if len(reports) < len(links) - 1:
             raise UnavailableError(f"Only {len(reports)} of {len(links)} hubs returned this site's last report.")
-        report = max(filter(None, reports.values()), key=lambda report: report.version, default=None)
+        stored = sorted(filter(None, reports.values()), key=lambda report: report.version, reverse=True)
+        report = next(iter(stored), None)
         # Every record that this site ever showed was stored on two hubs, so on at least one of those just read. That
         # includes its registration: without one, it has handed out nothing.
         was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
         await self._restore_cursors(report, DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet())
-        await self._egress.repeat_discards(report.discards if report else [])
+        await self._egress.repeat_discards([discard for item in stored for discard in item.discards])
+        await self._tokens.revoke_hashes([token_hash for item in stored for token_hash in item.revoked_token_hashes])
         await self._node.disk.finish_recovery(generation, report.recovery_count if report else 0)
 
     async def _restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:

@@ -6,22 +6,33 @@ from collections.abc import Callable
 from replayhub.catalog.dot_sets import export_dot_set
 from replayhub.concurrency import get_time
 from replayhub.node.base import Node
-from replayhub.node.links import call_each
+from replayhub.node.links import HubLink, call_each
+from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import CursorStore
 from replayhub.site.egress import Egress
-from replayhub.transport.messages.replication import SiteReport, StoreSiteReport
+from replayhub.transport.messages.replication import GetSiteReport, SiteReport, StoreSiteReport
 from replayhub.transport.messages.status import SiteStatus
+from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
 CHECK_INTERVAL_SECONDS = 0.5
 BUSY_INTERVAL_SECONDS = 5.0
 IDLE_INTERVAL_SECONDS = 60.0
+SYNC_TIMEOUT_SECONDS = 5.0  # For each of two calls, within the default timeout of `outbox discard`.
 
 
 class Reporter:
-    def __init__(self, node: Node, cursors: CursorStore, egress: Egress, get_status: Callable[[], SiteStatus]) -> None:
+    def __init__(
+        self,
+        node: Node,
+        cursors: CursorStore,
+        egress: Egress,
+        tokens: AgentTokens,
+        get_status: Callable[[], SiteStatus],
+    ) -> None:
         self._node = node
         self._cursors = cursors
         self._egress = egress
+        self._tokens = tokens
         self._get_status = get_status
         self._last_time = -math.inf
         self._last_commit_count = 0
@@ -38,9 +49,28 @@ class Reporter:
             return
         self._last_time, self._last_commit_count = get_time(), node.database.commit_count
         self._last_participants = participants
-        cursors = {name: export_dot_set(node.catalog, item.committed) for name, item in self._cursors.by_agent.items()}
+        await self._send_report(links)
+
+    async def sync_reports(self) -> list[SiteReport]:
+        """Send a report now, and return those that hubs store afterwards. A hub keeps one of a higher version."""
+        links = self._node.links.list_reachable() if self._node.is_ready else []
+        links = await self._send_report(links, SYNC_TIMEOUT_SECONDS)
+        return list(filter(None, (await call_each(links, GetSiteReport(), SYNC_TIMEOUT_SECONDS)).values()))
+
+    async def _send_report(
+        self, links: list[HubLink], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS
+    ) -> list[HubLink]:
+        """Return those of `links` that answered."""
+        node = self._node
         report = SiteReport(
-            self._get_status(), cursors, node.disk.recovery_count, node.disk.get_version(), self._egress.list_discards()
+            self._get_status(),
+            {name: export_dot_set(node.catalog, item.committed) for name, item in self._cursors.by_agent.items()},
+            node.disk.recovery_count,
+            node.disk.get_version(),
+            self._egress.list_discards(),
+            self._tokens.revoked_hashes,
         )
-        for hub_name, previous_disk in (await call_each(links, StoreSiteReport(report))).items():
+        previous_disks = await call_each(links, StoreSiteReport(report), timeout_seconds)
+        for hub_name, previous_disk in previous_disks.items():
             await node.disk.check_witness(previous_disk, hub_name)
+        return [link for link in links if link.name in previous_disks]

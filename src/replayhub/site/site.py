@@ -17,6 +17,7 @@ from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
 from replayhub.site import prefetch, reporter
+from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
 from replayhub.site.egress import Egress
@@ -59,15 +60,18 @@ class Site(Node):
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
         self.outbox = Outbox(self, options.outbox_bytes)
-        self.egress = Egress(self, self.outbox)
+        self.agent_tokens = AgentTokens(self.database)
+        self.egress = Egress(self, self.outbox, lambda: self.reporter.sync_reports())
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.cursors = CursorStore(self.database)
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
         self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, self.outbox)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
-        self.recovery = SiteRecovery(self, self.cursors, self.mirror, self.egress)
-        self.reporter = reporter.Reporter(self, self.cursors, self.egress, self.get_status)
+        self.recovery = SiteRecovery(self, self.cursors, self.mirror, self.egress, self.agent_tokens)
+        self.reporter: reporter.Reporter = reporter.Reporter(
+            self, self.cursors, self.egress, self.agent_tokens, self.get_status
+        )
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
         self.read_pool = AdmissionPool(
             "downloads", environment.random, slot_count=64, client_slot_count=64, client_queue_length=256
@@ -125,6 +129,10 @@ class Site(Node):
     def authenticate(self, token: str) -> Principal:
         if not hmac.compare_digest(hash_token(token), self.options.agent_token_hash):
             raise AuthenticationError(f"{self.name} does not know the token. Use the agent.toml of this site.")
+        if self.options.agent_token_hash in self.agent_tokens.revoked_hashes:
+            raise AuthenticationError(
+                f"{self.name} was restored with a token that had been replaced. Run 'replayhub kit reissue' there."
+            )
         return Principal("agent", self.name)
 
     def get_not_ready_reason(self) -> str | None:

@@ -61,6 +61,7 @@ class RegisterSite(Request[Empty]):
 
 
 MAX_DISCARD_COUNT = 10_000
+MAX_REVOKED_TOKEN_COUNT = 10_000
 
 
 class Discard(msgspec.Struct, array_like=True, frozen=True):
@@ -76,6 +77,7 @@ class SiteReport(msgspec.Struct):
     recovery_count: Count
     disk: DiskVersion
     discards: Annotated[list[Discard], msgspec.Meta(max_length=MAX_DISCARD_COUNT)] = []
+    revoked_token_hashes: Annotated[list[str], msgspec.Meta(max_length=MAX_REVOKED_TOKEN_COUNT)] = []  # Of agents.
 
     @property
     def version(self) -> tuple[int, int]:

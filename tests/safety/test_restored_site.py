@@ -1,0 +1,98 @@
+"""What a site's operator has withdrawn stays withdrawn when the site is restored from an earlier backup."""
+
+import shutil
+
+import pytest
+
+from replayhub import AuthenticationError
+from replayhub.deployment.config import NodeDirectory
+from replayhub.site.outbox import OutboxEntry
+from replayhub.transport.messages.replication import GetSiteReport
+from replayhub.transport.messages.safety import DiscardOutbox, SetSchema
+from tests.harness import create_arrays, publish_saved, run_cli, wait_until
+from tests.harness.scripted_world import run_script
+from tests.safety.test_outbox import discard_entries, isolate_site
+from tests.safety.test_schemas import COLUMNS, create_forbidden_arrays
+
+
+@pytest.mark.parametrize("stopped_hub_count", [1, 2])
+def test_discard_that_fewer_than_two_hubs_store_needs_a_prune(start_network, stopped_hub_count):
+    network = start_network(2, 1, use_proxy=True)
+    segment_id = publish_held(network)
+    for hub in network.hubs[:stopped_hub_count]:
+        hub.kill()
+    result = discard_entries(network, segment_id, expected_exit_code=1)
+    assert result == {"discarded_ids": [segment_id], "needs_prune_ids": [segment_id]}
+    assert network.sites[0].find_segment_files(segment_id) == []
+
+
+def test_acknowledged_discard_survives_the_immediate_loss_of_the_disk(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    site, segment_id = network.sites[0], publish_held(network)
+    site.pause()  # As a file system snapshot would. After a restart, every entry needs a prune.
+    backup_path = shutil.copytree(site.data_path, network.directory / "backup")
+    site.resume()
+    discard_entries(network, segment_id, expected_exit_code=0)
+    site.restore_data(backup_path)
+    network.hubs[0].channel.call(SetSchema("liver", {}))
+    site.restart()
+    wait_until(lambda: site.get_status().outbox_count == 0)
+    assert not any(node.find_segment_files(segment_id) for node in network.nodes.values())
+
+
+def test_full_discard_list_forgets_nothing(monkeypatch):
+    monkeypatch.setattr("replayhub.site.egress.MAX_DISCARD_COUNT", 1)
+
+    async def discard_twice(world):
+        site, uploads = world.sites[0], [world.create_upload(index) for index in range(2)]
+        channel = world.create_channel(site)
+        world.partition_machines([site])
+        await world.wait_until(lambda: not site.node.links.list_reachable())
+        for upload in uploads:
+            # Without a file, because the simulator reports every deletion of an unsaved segment.
+            site.node.outbox.entries[upload.id] = OutboxEntry(upload, 0.0)
+            assert (await channel.call(DiscardOutbox([upload.id]))).discarded_ids == [upload.id]
+        assert [discard.id_prefix for discard in site.node.egress.list_discards()] == [uploads[0].id[:16]]
+
+    run_script(discard_twice)
+
+
+def publish_held(network):
+    """Return the ID of a segment that stays in the outbox of a site that reaches every hub."""
+    site, agent = network.sites[0], network.open_agent("writer")
+    isolate_site(network)
+    segment_id = agent.publish(create_forbidden_arrays(), "liver").segment_id
+    network.hubs[0].channel.call(SetSchema("liver", COLUMNS))
+    network.heal_links()
+    wait_until(lambda: (status := site.get_status()).held_count and all(link.is_up for link in status.links))
+    return segment_id
+
+
+def test_restore_does_not_reactivate_a_reissued_agent_kit(start_network):
+    network = start_network(2, 1)
+    site, directory = network.sites[0], NodeDirectory(network.sites[0].directory)
+    publish_saved(network.open_agent("writer"))
+    backup_path = site.back_up_data()
+    credentials = {path: path.read_bytes() for path in (directory.agent_kit_path, directory.agent_token_hash_path)}
+    run_cli("kit", "reissue", "--yes", "--kit", directory.agent_kit_path)
+    wait_until(lambda: get_authentication_error(network) is None)
+    channel = network.create_site_channel(site, network.hubs[0])
+    wait_until(lambda: (report := channel.call(GetSiteReport())) and len(report.status.agents) == 2)
+
+    site.restore_data(backup_path)
+    for path, content in credentials.items():
+        path.write_bytes(content)
+    site.start()
+
+    assert "kit reissue" in wait_until(lambda: get_authentication_error(network))
+    run_cli("kit", "reissue", "--yes", "--kit", directory.agent_kit_path)
+    wait_until(lambda: get_authentication_error(network) is None)
+    network.open_agent("writer").publish(create_arrays(), "liver").wait()
+
+
+def get_authentication_error(network):
+    try:
+        network.open_agent("learner")
+    except AuthenticationError as error:
+        return str(error)
+    return None
