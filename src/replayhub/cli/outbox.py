@@ -9,6 +9,7 @@ import click
 from replayhub.cli import options
 from replayhub.cli.output import Progress, format_json, format_table, print_result, require_confirmation
 from replayhub.client.connection import NodeConnection
+from replayhub.client.listing import iterate_pages
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.safety import DiscardOutbox, DiscardResult, ListOutbox, QueuedSegment
 from replayhub.units import format_age, format_count, format_size
@@ -19,11 +20,7 @@ _timeout_option = options.create_timeout_option("15s", "the site node")
 
 
 def _iterate_outbox(connection: NodeConnection) -> Iterator[QueuedSegment]:
-    page = connection.call(ListOutbox())
-    yield from page.segments
-    while page.next_page_token:
-        page = connection.call(ListOutbox(page.next_page_token))
-        yield from page.segments
+    return (entry for page in iterate_pages(connection.call, ListOutbox()) for entry in page.segments)
 
 
 def _format_entries(entries: list[QueuedSegment]) -> str:
