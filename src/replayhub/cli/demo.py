@@ -2,11 +2,12 @@
 
 import signal
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 import click
 
-from replayhub.cli.options import ParsedType, json_option
+from replayhub.cli.options import F, ParsedType, json_option
 from replayhub.cli.output import format_json, print_result
 from replayhub.errors import ConfigurationError
 from replayhub.units import parse_duration
@@ -22,6 +23,11 @@ round_interval_option = click.option(
     show_default="2s, or longer to suit this machine",
     help="Length of a round at a fast site. Slow sites take four times as long.",
 )
+
+
+def create_output_option(default: str, file_names: str) -> Callable[[F], F]:
+    description = f"Where to write {file_names} and logs/, replacing those of an earlier run."
+    return click.option("--output", "output_directory", type=OUTPUT_DIRECTORY, default=default, help=description)
 
 
 def prepare_run(output_directory: Path) -> Path:
@@ -44,13 +50,7 @@ def write_report(output_directory: Path, report: object, page: str, summary: str
 
 
 @click.command("demo", context_settings={"show_default": True})
-@click.option(
-    "--output",
-    "output_directory",
-    type=OUTPUT_DIRECTORY,
-    default="replayhub-demo",
-    help="Where to write report.html, report.json and logs/, replacing those of an earlier run.",
-)
+@create_output_option("replayhub-demo", "report.html, report.json")
 @click.option("--hubs", "hub_count", type=click.IntRange(3, 32), default=6, help="Number of hubs.")
 @sites_option
 @click.option("--agents", "agent_count", type=click.IntRange(2, 1000), show_default="2 per site", help="Total agents.")

@@ -5,20 +5,14 @@ from pathlib import Path
 
 import click
 
-from replayhub.cli.demo import OUTPUT_DIRECTORY, prepare_run, round_interval_option, sites_option, write_report
+from replayhub.cli.demo import create_output_option, prepare_run, round_interval_option, sites_option, write_report
 from replayhub.cli.options import json_option
 
 CONDITION_NAMES = ("sharing", "alone", "pooled", "unbalanced", "faults")
 
 
 @click.command("experiment", context_settings={"show_default": True})
-@click.option(
-    "--output",
-    "output_directory",
-    type=OUTPUT_DIRECTORY,
-    default="replayhub-experiment",
-    help="Where to write report.html, report.json, learning-curves.svg and logs/, replacing those of an earlier run.",
-)
+@create_output_option("replayhub-experiment", "report.html, report.json, learning-curves.svg")
 @click.option(
     "--condition",
     "condition_names",
