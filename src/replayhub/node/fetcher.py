@@ -22,6 +22,7 @@ from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.meters import DownloadMeter
 from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
+from replayhub.node.source_load import SourceLoad
 from replayhub.store.cache import SegmentCache
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
@@ -75,11 +76,11 @@ class SegmentFetcher:
         self.rate_limiter: RateLimiter | None = None
         self.downloaded_bytes = 0
         self.meter = DownloadMeter()
+        self.source_load = SourceLoad(throughput)
         self._catalog = catalog
         self._cache = cache
         self._list_sources = list_sources
         self._start_task = start_task
-        self._throughput = throughput
         self._downloads: dict[str, tuple[_PartialDownload, asyncio.Task[ReplayHubError | None]]] = {}
         self._changed = Signal()
 
@@ -161,7 +162,7 @@ class SegmentFetcher:
         raise select_error(errors)
 
     async def _download_from(self, link: HubLink, partial: _PartialDownload, size: int, *, may_abandon: bool) -> None:
-        with self._throughput.track_transfer(link, size - partial.offset) as deadline:
+        with self.source_load.track_download(link, size - partial.offset) as deadline:
             task = asyncio.create_task(self._receive_remainder(link, partial, deadline))
             try:
                 while not task.done():

@@ -21,7 +21,7 @@ from replayhub.site.outbox import Outbox
 logger = logging.getLogger(__name__)
 
 DEMAND_CONCURRENCY = 4
-PREFETCH_CONCURRENCY = 4
+PREFETCH_CONCURRENCY = 3  # More would delay the oldest segment, which a round needs first.
 MAX_GROUP_LENGTH = 1024
 SCAN_BATCH_SIZE = 1024
 RESUME_COUNT_PER_STREAM = 256

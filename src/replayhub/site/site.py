@@ -39,6 +39,7 @@ from replayhub.transport.service import Principal, Route, SegmentSource
 from replayhub.transport.tokens import hash_token
 
 AGENTS: tuple[Role, ...] = ("agent",)
+RECENT_SEGMENT_SECONDS = 120.0  # Until then, every hub probably has a segment in its cache, for its own sites.
 
 
 @dataclass(frozen=True)
@@ -148,9 +149,15 @@ class Site(Node):
         return self.options.cache_bytes
 
     def list_sources(self, segment_id: str, /) -> list[HubLink]:
-        """After the best hub come the segment's homes. They need no relay, and share a busy hub's load evenly."""
+        """The segment's homes back up the best hub. They need no relay, and share a busy hub's load evenly."""
         hubs, homes = self.mirror.rank_hubs(), Placement.from_settings(self.catalog.settings).select_homes(segment_id)
-        return hubs[:1] + sorted(hubs[1:], key=lambda link: link.name not in homes)
+        if not hubs:
+            return []
+        add = self.catalog.get_add(segment_id)
+        is_recent = add is not None and self.environment.get_wall_time() - add.time < RECENT_SEGMENT_SECONDS
+        holders = [link for link in hubs if is_recent or link.name in homes]
+        first = self.fetcher.source_load.select_source(hubs[0], holders)
+        return sorted(hubs, key=lambda link: (link is not first, link is not hubs[0], link.name not in homes))
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
