@@ -17,6 +17,8 @@ from replayhub.transport.chunk_scheduler import (
     CONTENTION_HOLD_SECONDS,
     INITIAL_BYTES_PER_SECOND,
     MAX_CREDIT_BYTES,
+    MAX_PAUSED_FRACTION,
+    UPLOAD_PAUSE_SECONDS,
     ChunkScheduler,
 )
 from replayhub.transport.service import SegmentSource
@@ -92,16 +94,26 @@ async def test_clients_get_equal_bytes_despite_stalled_cancelled_parallel_and_sm
 
 
 @run_simulated
-async def test_upload_pauses_downloads_only_if_they_saturate_the_event_loop():
+async def test_upload_pauses_congested_downloads_only_at_its_start_and_only_until_its_end():
     hub = ModelHub()
     hub.start_downloads(map(str, range(20)))
     with hub.scheduler.prioritize_upload():
-        assert await hub.measure_rate(3) == pytest.approx(INITIAL_BYTES_PER_SECOND, rel=0.02)
-        hub.scheduler.bytes_per_second = 1e11
-        hub.tasks[0].cancel()  # A new dispatcher starts with a full burst, which at this rate takes 1,000 iterations.
-        hub.tasks.append(asyncio.create_task(hub.scheduler.grant_turns()))
-        assert await hub.measure_rate(0.5, warm_up_seconds=0.01) == 0
-    assert await hub.measure_rate(0.001) > 1e10
+        assert await hub.measure_rate(UPLOAD_PAUSE_SECONDS - 0.01) == 0
+        assert await hub.measure_rate(3, warm_up_seconds=0.01) == pytest.approx(INITIAL_BYTES_PER_SECOND, rel=0.02)
+    with hub.scheduler.prioritize_upload():
+        assert await hub.measure_rate(0.05) == 0
+    assert await hub.measure_rate(0.05) >= INITIAL_BYTES_PER_SECOND
+
+
+@run_simulated
+async def test_continuous_short_uploads_pause_downloads_for_a_bounded_fraction():
+    hub = ModelHub()
+    hub.start_downloads(map(str, range(20)))
+    measurement = asyncio.create_task(hub.measure_rate(20, warm_up_seconds=5))
+    while not measurement.done():
+        with hub.scheduler.prioritize_upload():
+            await asyncio.sleep(0.1)
+    assert measurement.result() == pytest.approx((1 - MAX_PAUSED_FRACTION) * INITIAL_BYTES_PER_SECOND, rel=0.03)
 
 
 @run_simulated

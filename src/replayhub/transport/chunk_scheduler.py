@@ -21,7 +21,7 @@ INITIAL_BYTES_PER_SECOND = 25e6
 MAX_BURST_SECONDS = 0.01
 MAX_CREDIT_BYTES = 64_000_000
 TURNS_PER_ITERATION = 4
-SATURATED_ITERATION_COUNT = 64  # So many full iterations in succession mean that the CPU, not the link, sets the rate.
+UPLOAD_PAUSE_SECONDS = 0.2  # An upload that takes longer is limited by its link, not by this hub's CPU.
 MAX_PAUSED_FRACTION = 0.2
 MAX_PAUSE_SECONDS = 1.0
 COST_FACTOR_RANGE = (0.75, 1.25)  # With equal costs, all downloads would end together and the next requests collide.
@@ -55,6 +55,7 @@ class ChunkScheduler:
         self._queued = Signal()
         self._upload_ended = Signal()
         self._pause_budget_seconds = MAX_PAUSE_SECONDS
+        self._pause_end_time = 0.0
         self._refill_time = get_time()
 
     def schedule_download(self, client: str, source: SegmentSource) -> SegmentSource:
@@ -73,6 +74,8 @@ class ChunkScheduler:
     @contextlib.contextmanager
     def prioritize_upload(self) -> Iterator[None]:
         self._upload_count += 1
+        if self._count_downloads() >= CONGESTED_DOWNLOAD_COUNT:
+            self._pause_end_time = get_time() + UPLOAD_PAUSE_SECONDS
         try:
             yield
         finally:
@@ -105,17 +108,15 @@ class ChunkScheduler:
         return byte_count
 
     async def grant_turns(self) -> NoReturn:
-        due_time, full_iteration_count = 0.0, 0
+        due_time = 0.0
         while True:
             await self.wait_for_contention()
-            if self._upload_count and full_iteration_count >= SATURATED_ITERATION_COUNT:
+            if self._upload_count and get_time() < self._pause_end_time:
                 await self._pause_for_uploads()
-            full_iteration_count += 1
             due_time = max(due_time, get_time() - MAX_BURST_SECONDS)
             for _ in range(TURNS_PER_ITERATION):  # Few, which keeps iterations short for every other request.
                 due_time += self._grant_turn() / self.bytes_per_second
                 if not self._queues or due_time > get_time():
-                    full_iteration_count = 0
                     break
             await asyncio.sleep(due_time - get_time())
 
@@ -126,7 +127,8 @@ class ChunkScheduler:
         self._pause_budget_seconds = min(MAX_PAUSE_SECONDS, self._pause_budget_seconds + refill_seconds)
         self._refill_time = start_time
         if self._pause_budget_seconds >= MAX_PAUSE_SECONDS / 10:
-            await self._upload_ended.wait_until(lambda: not self._upload_count, self._pause_budget_seconds)
+            pause_seconds = min(self._pause_budget_seconds, self._pause_end_time - start_time)
+            await self._upload_ended.wait_until(lambda: not self._upload_count, pause_seconds)
             self._pause_budget_seconds -= get_time() - start_time
 
     def _grant_turn(self) -> int:
