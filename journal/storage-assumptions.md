@@ -42,8 +42,8 @@ Every change to an existing test from `3cfbc25` to `6710ca4` is at least as stri
 
 ## Left open
 
-- **A mapped segment was only as good as the site's disk.** Agents now copy and hash it at the first access
-  ([cache-verification.md](cache-verification.md)).
+- **A mapped segment is only as good as the site's disk.** The kernel may read any page again after it was hashed. Only
+  a copy prevents that ([cache-verification.md](cache-verification.md#a-private-copy-at-the-first-access)).
 - **ext4 with `data=journal` accepts `O_DIRECT` and reads the page cache** [4]. The flipped bit was not found there.
 - **ZFS was not run.** Its `fallocate` makes a sparse file [5], so `reserve` holds no space.
 - **A restored site uploads segments that were discarded after its backup.** Holding its outbox would break P1 for the

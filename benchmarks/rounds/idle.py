@@ -16,6 +16,7 @@ from replayhub import Agent
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNetwork, reserve_ports
 from replayhub.deployment.provision import provision_network
+from replayhub.store.cache import READ_BACK_DELAY_SECONDS
 from replayhub.units import parse_duration, parse_size
 
 PULL_COUNT = 5
@@ -38,7 +39,7 @@ def run_network(hub_count: int) -> Iterator[list[Path]]:
 @click.option("--count", "segment_count", type=click.IntRange(min=1), default=15)
 @click.option("--interval", "interval_seconds", type=parse_duration, default="0.3s", help="Idle time before a round.")
 def main(hub_count: int, segment_bytes: int, segment_count: int, interval_seconds: float) -> None:
-    """Print the median milliseconds from `publish` to each state, of a pull of all segments, and of one access."""
+    """Print the median milliseconds from `publish` to each state, and those of one pull of all the segments."""
     samples: dict[str, list[float]] = defaultdict(list)
     with run_network(hub_count) as kits, Agent("writer", kits[0]) as writer, Agent("reader", kits[1]) as reader:
         for index in range(segment_count):
@@ -51,9 +52,8 @@ def main(hub_count: int, segment_bytes: int, segment_count: int, interval_second
             samples["saved"].append(time.perf_counter() - start_time)
             while not (segments := list(reader.pull())):
                 time.sleep(0.001)
-            delivered_payload = segments[0].arrays["payload"]
             samples["readable"].append(time.perf_counter() - start_time)
-            if not np.array_equal(delivered_payload, payload):
+            if not np.array_equal(segments[0].arrays["payload"], payload):
                 raise click.ClickException(f"Segment {index} was delivered with another payload.")
         for index, name in enumerate(["immediate_pull"] + ["pull"] * PULL_COUNT):
             with Agent(f"late-reader-{index}", kits[1]) as late_reader:
@@ -62,10 +62,8 @@ def main(hub_count: int, segment_bytes: int, segment_count: int, interval_second
                 samples[name].append(time.perf_counter() - start_time)
             if len(segments) != segment_count:
                 raise click.ClickException(f"A pull yielded {len(segments)} of {segment_count} segments.")
-            while segments:
-                start_time = time.perf_counter()
-                _ = segments.pop().arrays
-                samples["first_access"].append(time.perf_counter() - start_time)
+            segments.clear()
+            time.sleep(READ_BACK_DELAY_SECONDS)  # Until the site's read-back, an agent hashes a file itself.
     click.echo(" ".join(f"{name}={1000 * statistics.median(values):.1f}" for name, values in samples.items()))
 
 

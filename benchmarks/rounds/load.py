@@ -2,7 +2,6 @@
 
 import contextlib
 import time
-from collections import Counter, deque
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -11,7 +10,7 @@ from blake3 import blake3
 
 from benchmarks.rounds.records import Delivery, Records, RoundRecord, RunClock
 from benchmarks.rounds.schedule import Plan
-from benchmarks.rounds.system import Client, DeferredPayload
+from benchmarks.rounds.system import Client
 
 PROPAGATION_SECONDS = 5.0  # A round requires the segments saved at least this long before its end.
 INDEX_BYTES = 8
@@ -48,7 +47,7 @@ class AgentLoad:
         self._agent = agent
         self._records = Records(deliveries={agent: []})
         self._unseen_end_times = {entry.index: entry.end_time for entry in plan.rounds if entry.agent != agent}
-        self._unverified: deque[tuple[float, memoryview | DeferredPayload]] = deque()
+        self._unverified: list[tuple[int, float, memoryview]] = []
 
     def run_rounds(self) -> Records:
         workload = self._plan.workload
@@ -63,16 +62,15 @@ class AgentLoad:
                 save = executor.submit(self._save_payload, payload, entry.task, record)
                 self._pull_once()
                 record.pulled_time = self._clock.get_time()
-                cutoff_time = entry.end_time - PROPAGATION_SECONDS
-                self._pull_missing(cutoff_time, deadline, PULL_RETRY_SECONDS)
+                self._pull_missing(entry.end_time - PROPAGATION_SECONDS, deadline, PULL_RETRY_SECONDS)
                 save.result()
                 self._records.rounds.append(record)
-                record.access_seconds = self._hash_deliveries(cutoff_time, deadline, PULL_RETRY_SECONDS)
+                self._hash_deliveries()
         # All agents pull the remainder at once, which must not compete with the last timed rounds.
         self._clock.sleep_until(workload.load_seconds + min(PROPAGATION_SECONDS, workload.timeout_seconds / 4))
         self._pull_once()
         self._pull_missing(workload.load_seconds, workload.total_seconds, FINAL_PULL_RETRY_SECONDS)
-        self._hash_deliveries(workload.load_seconds, workload.total_seconds, FINAL_PULL_RETRY_SECONDS)
+        self._hash_deliveries()
         return self._records
 
     def _save_payload(self, payload: memoryview, task: str, record: RoundRecord) -> None:
@@ -83,20 +81,9 @@ class AgentLoad:
     def _pull_once(self) -> None:
         with record_errors(self._records, f"{self._agent}: pull"):
             for payload in self._client.pull_payloads():
-                self._unverified.append((self._clock.get_time(), payload))
-                if isinstance(payload, memoryview):
-                    self._mark_seen(payload)
-
-    def _mark_seen(self, payload: memoryview) -> int:
-        self._unseen_end_times.pop(index := int.from_bytes(payload[:INDEX_BYTES], "little"), None)
-        return index
-
-    def _has_missing(self, cutoff_time: float) -> bool:
-        """Until it is loaded, a deferred payload is presumed to be its publisher's oldest unseen one."""
-        rounds, end_times = self._plan.rounds, self._unseen_end_times
-        required = Counter(rounds[index].agent for index, end_time in end_times.items() if end_time <= cutoff_time)
-        deferred = Counter(item.publisher for _, item in self._unverified if isinstance(item, DeferredPayload))
-        return bool(required - deferred)
+                index = int.from_bytes(payload[:INDEX_BYTES], "little")
+                self._unverified.append((index, self._clock.get_time(), payload))
+                self._unseen_end_times.pop(index, None)
 
     def _pull_missing(self, cutoff_time: float, deadline: float, retry_seconds: float) -> None:
         """Pull until every segment scheduled by `cutoff_time` has arrived, or until `deadline`.
@@ -104,24 +91,17 @@ class AgentLoad:
         Other hosts' save times are unknown here. No segment is saved before it is scheduled, so this waits for a
         superset of what the report will require.
         """
-        while self._clock.get_time() + retry_seconds < deadline and self._has_missing(cutoff_time):
+        while self._clock.get_time() + retry_seconds < deadline and any(
+            end_time <= cutoff_time for end_time in self._unseen_end_times.values()
+        ):
             time.sleep(retry_seconds)
             self._pull_once()
 
-    def _hash_deliveries(self, cutoff_time: float, deadline: float, retry_seconds: float) -> float:
-        """Record and release the payloads one at a time. Return the seconds spent on loading deferred ones."""
-        access_seconds = 0.0
-        while self._unverified:
-            start_time = time.perf_counter()
-            handed_time, payload = self._unverified.popleft()
-            if isinstance(payload, DeferredPayload):
-                payload = payload.load_payload()
-                access_seconds += time.perf_counter() - start_time
-            delivery = Delivery(self._mark_seen(payload), handed_time, compute_digest(payload))
-            self._records.deliveries[self._agent].append(delivery)
-            if not self._unverified:  # The presumption of `_has_missing` may have been wrong.
-                self._pull_missing(cutoff_time, deadline, retry_seconds)
-        return access_seconds
+    def _hash_deliveries(self) -> None:
+        self._records.deliveries[self._agent] += [
+            Delivery(index, handed_time, compute_digest(payload)) for index, handed_time, payload in self._unverified
+        ]
+        self._unverified.clear()
 
 
 def run_agent(client: Client, clock: RunClock, plan: Plan, agent: str) -> Records:

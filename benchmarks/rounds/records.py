@@ -27,7 +27,6 @@ class RoundRecord(msgspec.Struct):
     segment_id: str | None = None
     saved_time: float | None = None
     pulled_time: float | None = None  # When the round's first pull was exhausted and committed.
-    access_seconds: float = 0.0  # The sum of the first accesses to its deferred payloads.
 
 
 class Delivery(msgspec.Struct, array_like=True, gc=False):

@@ -9,7 +9,6 @@ import numpy as np
 
 from benchmarks.rounds.records import Records
 from benchmarks.rounds.schedule import Plan
-from benchmarks.rounds.system import DeferredPayload
 from replayhub import Agent, ReplayHubError
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import HubEntry, Inventory, SiteEntry
@@ -31,9 +30,9 @@ class ReplayHubClient:
         receipt.wait(self._timeout_seconds)
         return receipt.segment_id
 
-    def pull_payloads(self) -> Iterator[DeferredPayload]:
+    def pull_payloads(self) -> Iterator[memoryview]:
         for segment in self._agent.pull():
-            yield DeferredPayload(segment.agent, lambda segment=segment: segment.arrays["payload"].data)
+            yield segment.arrays["payload"].data
         self._agent.commit()
 
     def list_segment_ids(self) -> set[str]:

@@ -41,7 +41,6 @@ def collect_series(runs: Sequence[Run], turnarounds: Sequence[Turnaround]) -> di
         for record in run.timed_records:
             end_time = run.timed_rounds[record.index].end_time
             series["pull and commit"].append(record.pulled_time - end_time)
-            series["first access"].append(record.access_seconds)
             series["start delay"].append(record.start_time - end_time)
         series["saved to listed"] += run.compute_listing_lags()
         series["plain TCP transfer"] += [math.inf if value is None else value for value in run.records.probe_seconds]

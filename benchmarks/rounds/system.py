@@ -1,20 +1,13 @@
 """The interface through which the harness drives a system under test."""
 
 import pkgutil
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from benchmarks.rounds.records import Records
 from benchmarks.rounds.schedule import Plan
-
-
-class DeferredPayload(NamedTuple):
-    """A payload that the site has verified, and that the agent copies and hashes when it calls `load_payload`."""
-
-    publisher: str
-    load_payload: Callable[[], memoryview]
 
 
 class Client(Protocol):
@@ -23,7 +16,7 @@ class Client(Protocol):
     def save_payload(self, payload: memoryview, task: str) -> str:
         """Return the system's ID for `payload`, once it is durable on two hubs."""
 
-    def pull_payloads(self) -> Iterator[memoryview | DeferredPayload]:
+    def pull_payloads(self) -> Iterator[memoryview]:
         """Yield the other agents' unseen payloads, each verified and readable, and then mark them as seen."""
 
     def list_segment_ids(self) -> set[str]:

@@ -120,11 +120,10 @@ def test_mapped_segments_hold_no_descriptors_and_are_unmapped(network):
     reader = network.open_agent("mapper").create_reader()
     gc.collect()
     descriptor_count, mapping_count = len(list(Path("/proc/self/fd").iterdir())), count_mappings()
-    segments = [segment for _ in range(50) for segment in reader.sample_segments(SEGMENT_COUNT)]
-    assert count_mappings() >= len(segments) - SEGMENT_COUNT  # The first read of an unverified file is a download.
+    arrays = [segment.arrays for _ in range(50) for segment in reader.sample_segments(SEGMENT_COUNT)]
+    assert count_mappings() >= len(arrays) - SEGMENT_COUNT  # The first read of an unverified file is a download.
     assert len(list(Path("/proc/self/fd").iterdir())) <= descriptor_count + 1
-    del segments[SEGMENT_COUNT * 2 :]  # A mapping ends with its segment, or at the first access.
-    assert all(segment.arrays for segment in segments)
+    del arrays
     assert count_mappings() == mapping_count
 
 

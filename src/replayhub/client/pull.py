@@ -1,16 +1,13 @@
 """The iterator that `Agent.pull` returns."""
 
-import contextlib
 import time
 from collections.abc import Iterator
 from typing import Self
 
-import msgspec
-
 from replayhub.client.connection import MAX_RETRY_SECONDS, Deadline, clamp_socket_timeout
-from replayhub.client.segments import Segment, SegmentLoader, open_segment
+from replayhub.client.segments import Segment, read_segment
 from replayhub.client.session_channel import SessionChannel
-from replayhub.errors import InvalidRequestError, NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
+from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.transport.messages.agent import CountPending, Delivery
 
 MIN_READ_TIMEOUT_SECONDS = 2.0
@@ -93,7 +90,7 @@ class PullIterator(Iterator[Segment]):
             if not self._remaining_count or delivery.segment.id not in unyielded:
                 continue
             try:
-                content = open_segment(self._channel.connection, delivery, read_timeout_seconds)
+                data = read_segment(self._channel.connection.channel, delivery, read_timeout_seconds)
             except SegmentPrunedError:
                 del unyielded[delivery.segment.id]  # A commit may cover it: no agent can ever be handed it again.
             except UnreachableError:
@@ -101,35 +98,4 @@ class PullIterator(Iterator[Segment]):
             except (UnavailableError, NotFoundError):
                 continue  # R17: it stays unyielded, so no commit covers it.
             else:
-                if not isinstance(content, memoryview):
-                    content = _DeferredRead(self._channel, delivery, content).load_bytes
-                yield Segment(delivery.segment, content, redelivered=delivery.redelivered)
-
-
-class _DeferredRead:
-    """R15: while the first access to a yielded segment has failed, it counts as unyielded, so no commit covers it."""
-
-    def __init__(self, channel: SessionChannel, delivery: Delivery, load_segment: SegmentLoader) -> None:
-        self._channel = channel
-        self._delivery = delivery
-        self._load_segment = load_segment
-        self._redelivery: Delivery | None = None
-
-    def load_bytes(self) -> memoryview:
-        session, segment_id = self._channel.session, self._delivery.segment.id
-        try:
-            data = self._load_segment()
-        except BaseException:
-            # `hold_session` raises for a closed or forked agent, which commits nothing more.
-            with contextlib.suppress(InvalidRequestError), self._channel.hold_session():
-                if not self._redelivery and segment_id in session.uncommitted_ids:
-                    # Without `changed_ns`, a pull downloads the segment before it yields it again.
-                    self._redelivery = msgspec.structs.replace(self._delivery, redelivered=True, changed_ns=None)
-                    session.unyielded[segment_id] = self._redelivery
-                    session.uncommitted_ids.remove(segment_id)
-            raise
-        if self._redelivery:
-            with contextlib.suppress(InvalidRequestError), self._channel.hold_session():
-                if session.unyielded.get(segment_id) is self._redelivery:
-                    session.mark_yielded(segment_id)
-        return data
+                yield Segment(delivery.segment, data, redelivered=delivery.redelivered)

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, normalize_tasks, validate_count
 from replayhub.client.connection import Deadline, NodeConnection
-from replayhub.client.segments import Segment, open_segment
+from replayhub.client.segments import Segment, read_segment
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError
 from replayhub.names import validate_segment_id
 from replayhub.transport.blocking import INACTIVITY_TIMEOUT_SECONDS
@@ -73,4 +73,4 @@ class Reader:
         return self._connection.retry(read_sample, deadline)
 
     def _read_delivery(self, delivery: Delivery) -> Segment:
-        return Segment(delivery.segment, open_segment(self._connection, delivery, INACTIVITY_TIMEOUT_SECONDS))
+        return Segment(delivery.segment, read_segment(self._connection.channel, delivery, INACTIVITY_TIMEOUT_SECONDS))

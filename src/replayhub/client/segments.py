@@ -1,15 +1,15 @@
-"""Gives the agent's process a verified copy of a segment: from the site's file on its host, otherwise over HTTPS."""
+"""Makes a segment's bytes readable in the agent's process: by memory map on the site's host, otherwise over HTTPS."""
 
 import contextlib
+import ctypes
 import functools
 import io
+import mmap
 import os
-from collections.abc import Callable
+import weakref
 from typing import Any
 
-from replayhub.client.connection import NodeConnection, clamp_socket_timeout
-from replayhub.client.mapped_file import MappedFile
-from replayhub.errors import InvalidSegmentError, NotFoundError, UnavailableError
+from replayhub.errors import InvalidSegmentError, UnavailableError
 from replayhub.segment.encoding import compute_segment_id, decode_arrays
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.transport.blocking import BlockingChannel
@@ -19,13 +19,16 @@ from replayhub.transport.messages.status import SegmentEntry
 
 MIN_MAPPED_BYTES = 256 * 1024  # Smaller files are read: that is as fast, and the kernel limits the number of mappings.
 
-SegmentLoader = Callable[[], memoryview]  # Returns verified bytes.
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.restype = ctypes.c_ssize_t
+_libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long)
+_libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 
 
 class Segment:
     """One immutable batch of experience. It stays valid for as long as it, or any of its arrays, is referenced."""
 
-    def __init__(self, entry: SegmentEntry, content: memoryview | SegmentLoader, *, redelivered: bool = False) -> None:
+    def __init__(self, entry: SegmentEntry, data: memoryview, *, redelivered: bool = False) -> None:
         self.id = entry.id
         self.task = entry.task
         self.site = entry.site
@@ -33,41 +36,29 @@ class Segment:
         self.size = entry.size
         self.row_count = entry.row_count
         self.redelivered = redelivered
-        self._content = content
-        self._arrays: dict[str, Any] | None = None  # Python 3.11's cached_property has one lock for all instances.
+        self.data = data.toreadonly()  # The safetensors file whose BLAKE3 hash is `id`.
 
-    @property
-    def data(self) -> memoryview:
-        """The safetensors file whose BLAKE3 hash is `id`. On the site's host, the first access copies and hashes it."""
-        content = self._content
-        if not isinstance(content, memoryview):
-            content = self._content = content()
-        return content.toreadonly()
-
-    @property
+    @functools.cached_property
     def arrays(self) -> dict[str, Any]:
-        """The columns as read-only NumPy views of `data`, nested as they were published."""
-        if self._arrays is None:
-            self._arrays = decode_arrays(self.data)
-        return self._arrays
+        """The columns as read-only NumPy arrays, nested as they were published."""
+        return decode_arrays(self.data)
 
     def __repr__(self) -> str:
         return f"Segment(id={self.id!r}, task={self.task!r}, site={self.site!r}, redelivered={self.redelivered})"
 
 
-def open_segment(connection: NodeConnection, delivery: Delivery, timeout_seconds: float) -> memoryview | SegmentLoader:
-    """Return a segment's verified bytes, or a loader for a large file that is unchanged since the site verified it."""
+def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: float) -> memoryview:
+    """Return the bytes of a segment, from the site's file if that is unchanged since the site verified it."""
     entry = delivery.segment
-    if connection.channel.kit.memory_map:
+    if channel.kit.memory_map:
         # The file is absent on another host, and after its eviction or prune.
         with contextlib.suppress(OSError), io.FileIO(delivery.path) as file:
             status = os.fstat(file.fileno())
             if (status.st_size, status.st_ctime_ns) == (entry.size, delivery.changed_ns):
-                if entry.size >= MIN_MAPPED_BYTES:
-                    return functools.partial(_load_mapped_file, connection, entry.id, MappedFile(file, entry.size))
-                if compute_segment_id([data := memoryview(file.readall())]) == entry.id:  # R7
+                data, is_trusted = _open_local_file(file, status, is_read_back=delivery.is_read_back)
+                if is_trusted or compute_segment_id([data]) == entry.id:
                     return data
-    return download_segment(connection.channel, entry.id, timeout_seconds)
+    return download_segment(channel, entry.id, timeout_seconds)
 
 
 def download_segment(channel: BlockingChannel, segment_id: str, timeout_seconds: float) -> memoryview:
@@ -85,16 +76,26 @@ def download_segment(channel: BlockingChannel, segment_id: str, timeout_seconds:
     return memoryview(data)
 
 
-def _load_mapped_file(connection: NodeConnection, segment_id: str, file: MappedFile) -> memoryview:
-    with contextlib.suppress(OSError):
-        # R7: only a copy stays verified. The kernel may read a mapped page from the disk again at any time.
-        if compute_segment_id([data := file.copy_bytes()]) == segment_id:
-            return data
-    timeout_seconds = clamp_socket_timeout(connection.timeout_seconds)
-    try:  # If the site sends the same damaged file, that attempt makes it fetch the segment again.
-        return connection.retry(lambda: download_segment(connection.channel, segment_id, timeout_seconds))
-    except (UnavailableError, NotFoundError) as error:
-        raise UnavailableError(
-            f"The site's file of segment {segment_id} is damaged or unreadable, and no other copy is obtainable now. "
-            f"Access the segment again later. {error}"
-        ) from error
+def _open_local_file(file: io.FileIO, status: os.stat_result, *, is_read_back: bool) -> tuple[memoryview, bool]:
+    """Return the bytes of `file`, and whether the site has verified them on its disk (R7)."""
+    if status.st_size < MIN_MAPPED_BYTES:
+        return memoryview(file.readall()), False
+    data = _map_file(file, status.st_size)
+    if is_read_back:
+        # A page fault on the header of an evicted file would read megabytes around it.
+        os.posix_fadvise(file.fileno(), 0, mmap.PAGESIZE, os.POSIX_FADV_WILLNEED)
+    # Until then, not even a page in memory is trusted: it may have been evicted, and loaded again by another process.
+    return data, is_read_back
+
+
+def _map_file(file: io.FileIO, size: int) -> memoryview:
+    """Map a file without keeping a descriptor, as `mmap.mmap` would before Python 3.13.
+
+    The mapping is copy-on-write, so a library that ignores NumPy's read-only flag neither crashes nor alters the file.
+    """
+    address = _libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE, file.fileno(), 0)
+    if address == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    buffer = (ctypes.c_ubyte * size).from_address(address)
+    weakref.finalize(buffer, _libc.munmap, address, size).atexit = False
+    return memoryview(buffer).cast("B")

@@ -113,6 +113,7 @@ class Site(Node):
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
+            repeat_forever(self.cache.read_back_next),
             self.egress.release_held_entries(),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),

@@ -76,10 +76,10 @@ class SegmentFiles:
         finally:
             file.close()
 
-    async def is_usable(self, segment_id: str) -> bool:
+    async def is_usable(self, segment_id: str, *, from_disk: bool = False) -> bool:
         """Return whether the file can be read now, and has the right hash."""
         try:
-            return await self.verify_file(segment_id) is not None
+            return await self.verify_file(segment_id, from_disk=from_disk) is not None
         except DiskError:
             return False
 

@@ -55,6 +55,7 @@ class Delivery(msgspec.Struct, gc=False):
     redelivered: bool
     path: str  # On the site's host. The file may be evicted at any time; `GET /v1/segments/{id}` always applies.
     changed_ns: int | None  # The change time (st_ctime) that the file had when the site verified it.
+    is_read_back: bool = False  # The site has also verified the bytes that its disk returns.
 
 
 class PullBatch(msgspec.Struct):
