@@ -10,9 +10,11 @@ import tempfile
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import patch
 
 from replayhub.catalog.settings import Credential, HubMember
 from replayhub.errors import NotFoundError, UnavailableError
+from replayhub.hub import repair
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.site.site import Site, SiteOptions
 from replayhub.transport.tokens import hash_token
@@ -179,7 +181,11 @@ class World:
 
 def run_simulation(seed, run_scenario=World.run_scenario, world_class=World, **fixed_parameters):
     """Run one seed and return its event counts, or raise the first violation."""
-    with tempfile.TemporaryDirectory(prefix="replayhub-simulation-", dir="/dev/shm") as directory:
+    # Simulated segments are small. With an odd seed, they move to their homes as large ones do.
+    with (
+        patch.object(repair, "MIN_DEFERRABLE_BYTES", 0 if seed % 2 else repair.MIN_DEFERRABLE_BYTES),
+        tempfile.TemporaryDirectory(prefix="replayhub-simulation-", dir="/dev/shm") as directory,
+    ):
         world = world_class(seed, Path(directory), **fixed_parameters)
         scenario = world.client_process.start_task(run_scenario(world))
         try:

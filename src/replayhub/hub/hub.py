@@ -19,6 +19,7 @@ from replayhub.hub.author import RecordAuthor
 from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
 from replayhub.hub.download_rate import DownloadRateController
+from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import UNCHECKED_PARTNER, ReplicaState
@@ -72,8 +73,9 @@ class Hub(Node):
         self.author = RecordAuthor(environment, self.catalog, self._check_writable)
         self.sync = HubSync(self, self.get_hub_state)
         self.replicas = ReplicaStore(self, options.storage_cap)
-        self.uploads = UploadReceiver(self, self.replicas, self.author)
-        self.surveyor = Surveyor(self, self.replicas, self.get_hub_state)
+        self.moves = MoveQueue(self.replicas)
+        self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
+        self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
         self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.author)
         self.scrubber = Scrubber(
@@ -146,6 +148,7 @@ class Hub(Node):
             repeat_forever(self.scrubber.advance_pass),
             repeat_forever(self.repairer.check_held_replicas),
             repeat_forever(self.repairer.acquire_missing_replicas),
+            *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
             repeat_forever(self.membership.advance_departures, membership.DRAIN_CHECK_INTERVAL_SECONDS),
             repeat_forever(self.retention.enforce_cap, retention.CHECK_INTERVAL_SECONDS),
         ]

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -25,11 +24,10 @@ from replayhub.transport.messages.replication import (
     ReportSettled,
 )
 
-logger = logging.getLogger(__name__)
-
 CHECK_BATCH_SIZE = 512
 ACQUISITION_BATCH_SIZE = 64
 ACQUISITION_CONCURRENCY = 8
+MIN_DEFERRABLE_BYTES = MAX_SMALL_SEGMENT_BYTES + 1  # Smaller replicas move at once, in batches.
 TOPOLOGY_INTERVAL_SECONDS = 0.5
 CHECK_INTERVAL_SECONDS = 0.3  # A check calls every peer, however few replicas it covers.
 UPLOAD_COMPLETION_ATTEMPT = 5  # About seven seconds, by which an upload that is still running has created its own add.
@@ -77,7 +75,8 @@ class Repairer:
         due = await self._exclude_pruned(due)
         acquired_ids = await self._acquire_small_replicas(due)
         replicas = [replica for replica in due if replica.id not in acquired_ids][:ACQUISITION_BATCH_SIZE]
-        outcomes = await map_concurrently(self._try_acquisition, replicas, ACQUISITION_CONCURRENCY)
+        uploads = [replica.get_upload() for replica in replicas]
+        outcomes = await map_concurrently(self._replicas.try_acquisition, uploads, ACQUISITION_CONCURRENCY)
         failed = [replica for replica, is_acquired in zip(replicas, outcomes, strict=True) if not is_acquired]
         if not failed:
             return
@@ -116,14 +115,6 @@ class Repairer:
         )
         return acquired_ids
 
-    async def _try_acquisition(self, replica: Replica) -> bool:
-        try:
-            await self._replicas.acquire_replica(replica)
-        except ReplayHubError as error:
-            logger.info("Cannot obtain a replica of %s yet: %s", replica.id, error)
-            return False
-        return True
-
     async def _exclude_pruned(self, replicas: list[Replica]) -> list[Replica]:
         prunes = self._node.catalog.look_up(replica.id for replica in replicas).prunes
         await self._index.set_state(prunes, ReplicaState.PRUNED)
@@ -150,6 +141,8 @@ class Repairer:
         accepting = {name for name, state in survey.states.items() if state.is_accepting}
         availability = HubAvailability(accepting, awaited=placement.weights.keys() - survey.states.keys())
         listed = self._node.catalog.look_up(replica.id for replica in replicas).adds
+        may_defer = self._replicas.is_accepting and self._has_space_for_batch(replicas)
+        deferrable_ids: set[str] = set()
         acquisitions: defaultdict[str, list[Replica]] = defaultdict(list)
         evictions: defaultdict[tuple[str, ...], list[Replica]] = defaultdict(list)
         settled: list[Replica] = []
@@ -160,12 +153,14 @@ class Repairer:
             if replica.id not in self._node.durable_files.incoming_ids:  # Otherwise its upload still sends a copy.
                 for name in plan.acquirers:
                     acquisitions[name].append(replica)
+            if plan.is_move and may_defer and replica.size >= MIN_DEFERRABLE_BYTES:
+                deferrable_ids.add(replica.id)
             if plan.vouchers and replica.id in listed:
                 evictions[tuple(sorted(plan.vouchers))].append(replica)
             outcome = settled if plan.is_settled and replica.id in listed else unsettled
             outcome.append(self._update_partner(replica, ranking, survey))
         await gather_all(
-            *(self._request_acquisitions(name, batch) for name, batch in acquisitions.items()),
+            *(self._request_acquisitions(name, batch, deferrable_ids) for name, batch in acquisitions.items()),
             *(self._evict_surplus(vouchers, batch) for vouchers, batch in evictions.items()),
         )
         await self._index.record_attempts(settled, unsettled)
@@ -179,8 +174,11 @@ class Repairer:
                 return replica._replace(partner=name, partner_generation=survey.states[name].disk.generation)
         return replica._replace(partner="") if replica.partner in {UNCHECKED_PARTNER, *survey.states} else replica
 
-    async def _request_acquisitions(self, hub_name: str, replicas: list[Replica]) -> None:
-        request = AcquireReplicas([replica.get_upload() for replica in replicas])
+    async def _request_acquisitions(self, hub_name: str, replicas: list[Replica], deferrable_ids: set[str]) -> None:
+        request = AcquireReplicas(
+            segments=[replica.get_upload() for replica in replicas if replica.id not in deferrable_ids],
+            deferrable=[replica.get_upload() for replica in replicas if replica.id in deferrable_ids],
+        )
         await call_each((link for link in self._node.links if link.name == hub_name), request)
 
     async def _report_settled(self, link: HubLink, settled_ids: list[str], survey: Survey) -> None:

@@ -13,6 +13,7 @@ class HubAvailability(NamedTuple):
 
 class RepairPlan(NamedTuple):
     acquirers: Sequence[str] = ()  # Hubs to ask to obtain a copy.
+    is_move: bool = False  # Two copies are reachable, so the acquirers only improve the placement.
     vouchers: Sequence[str] = ()  # If not empty, this copy is surplus, and these hubs should vouch for theirs.
     is_settled: bool = False  # Nothing more to do until a hub or its disk changes.
 
@@ -30,4 +31,4 @@ def plan_repair(
     # A partner that is briefly away still has its copy. An awaited home that never had one does not count.
     shortfall = COPY_COUNT - len(holders) - (last_partner in hubs.awaited)
     target_count = sum(name in targets for name in candidates)
-    return RepairPlan(acquirers=candidates[: max(shortfall, target_count)])
+    return RepairPlan(acquirers=candidates[: max(shortfall, target_count)], is_move=len(holders) >= COPY_COUNT)

@@ -4,9 +4,11 @@ import contextlib
 import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Mapping
 
+import msgspec
+
 from replayhub.catalog.settings import HubMember
 from replayhub.concurrency import KeyedLock, get_time
-from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
+from replayhub.errors import InvalidRequestError, ReplayHubError, StorageFullError, UnavailableError
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
@@ -136,8 +138,16 @@ class ReplicaStore:
         """Return the verified contents of those of `segment_ids` that have a small, intact file."""
         return await self._files.run_blocking(lambda: small_segments.read_intact(self._volume, segment_ids))
 
-    async def acquire_replica(self, replica: Replica) -> None:
-        """Turn a missing replica into a held one, from its file if that is readable again, the cache or a peer.
+    async def try_acquisition(self, replica: Upload) -> bool:
+        try:
+            await self.acquire_replica(replica)
+        except ReplayHubError as error:
+            logger.info("Cannot obtain a replica of %s yet: %s", replica.id, error)
+            return False
+        return True
+
+    async def acquire_replica(self, replica: Upload) -> None:
+        """Obtain and store a replica, from its file if that is readable again, the cache or a peer.
 
         A cached file is copied, not renamed: if its writeback has ever failed, a later fsync would still succeed.
         """
@@ -145,7 +155,7 @@ class ReplicaStore:
         skip_durable = not await self._files.is_usable(replica.id)
         try:
             async with self._node.open_segment_file(replica.id, may_fetch=True, skip_durable=skip_durable) as source:
-                upload = replica._replace(size=source.size).get_upload()
+                upload = msgspec.structs.replace(replica, size=source.size)
                 async with self.create_incoming(upload) as incoming:
                     await self.store_replica(incoming, upload, source.read_chunks(0, source.size))
         except InvalidRequestError:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replica_index import ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
@@ -31,8 +32,9 @@ class Survey(NamedTuple):
 
 
 class Surveyor:
-    def __init__(self, node: Node, replicas: ReplicaStore, get_state: Callable[[], HubState]) -> None:
+    def __init__(self, node: Node, replicas: ReplicaStore, moves: MoveQueue, get_state: Callable[[], HubState]) -> None:
         self._node = node
+        self._moves = moves
         self._replicas = replicas
         self._index = replicas.index
         self._get_state = get_state
@@ -71,8 +73,9 @@ class Surveyor:
     async def handle_acquire(self, _principal: Principal, request: AcquireReplicas) -> Empty:
         if self._replicas.is_active:
             await self._index.insert_missing(request.segments)
+            self._moves.enqueue_moves(request.deferrable)
             # The requester saw no copy here, so a row that claims one may have lost its file.
-            replicas = self._index.get_replicas(upload.id for upload in request.segments)
+            replicas = self._index.get_replicas(upload.id for upload in request.segments + request.deferrable)
             held = [replica for replica in replicas if replica.state == ReplicaState.HELD]
             await self._index.schedule_checks(replica.id for replica in held if not self._replicas.has_file(replica))
         return Empty()

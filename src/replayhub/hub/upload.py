@@ -1,12 +1,14 @@
 """The two-hub upload (P1, R4)."""
 
-from collections.abc import AsyncIterable
+import contextlib
+from collections.abc import AsyncIterable, AsyncIterator
 
 import msgspec
 
 from replayhub.concurrency import gather_all
 from replayhub.errors import UnavailableError
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
@@ -19,15 +21,16 @@ from replayhub.transport.messages.base import Upload, UploadResult
 
 
 class UploadReceiver:
-    def __init__(self, node: Node, replicas: ReplicaStore, author: RecordAuthor) -> None:
+    def __init__(self, node: Node, replicas: ReplicaStore, author: RecordAuthor, moves: MoveQueue) -> None:
         self._node = node
         self._replicas = replicas
         self._author = author
+        self._moves = moves
         self._throughput = ThroughputMonitor(prior=node.throughput)  # Cache fills use the other direction of the link.
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
-        async with self._replicas.create_incoming(upload) as incoming:
+        async with self._create_incoming(upload) as incoming:
             if not self._list_peers(upload):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
             local_write = self._replicas.store_replica(incoming, upload, chunks)
@@ -38,10 +41,16 @@ class UploadReceiver:
         return UploadResult("saved")
 
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
-        async with self._replicas.create_incoming(upload) as incoming:
+        async with self._create_incoming(upload) as incoming:
             await self._replicas.store_replica(incoming, upload, chunks)
         # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
         return UploadResult("stored")
+
+    @contextlib.asynccontextmanager
+    async def _create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
+        async with self._replicas.create_incoming(upload) as incoming:
+            with self._moves.prioritize_upload():
+                yield incoming
 
     async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
         second_copy = msgspec.structs.replace(upload, is_replica=True)

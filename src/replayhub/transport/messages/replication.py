@@ -36,6 +36,7 @@ class AcquireReplicas(Request[Empty]):
     """Asks the hub to obtain replicas, from its cache or from a holder."""
 
     segments: Annotated[list[Upload], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
+    deferrable: Annotated[list[Upload], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)] = []  # These have two copies.
 
 
 class ReadSmallReplicas(Request[dict[str, bytes]]):

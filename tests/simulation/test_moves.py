@@ -1,0 +1,86 @@
+"""Moves of replicas to their homes yield to uploads, but the restoration of a second copy does not."""
+
+import asyncio
+
+import pytest
+
+from replayhub.concurrency import get_time
+from replayhub.hub import moves, repair
+from replayhub.node.placement import Placement
+from tests.harness.scripted_world import run_script
+
+MAX_DELAY_SECONDS = 30
+
+
+@pytest.fixture
+def run_with_pending_move(monkeypatch):
+    """Run `check` while `home` receives an endless upload, and has deferred its copy of `upload` for 10 s."""
+
+    def run_check(check, **parameters):
+        async def run_scenario(world):
+            upload = world.create_upload(0)
+            monkeypatch.setattr(moves, "MIN_MOVE_BYTES_PER_SECOND", upload.size / MAX_DELAY_SECONDS)
+            ranking = Placement.from_settings(world.hubs[0].node.catalog.settings).rank_hubs(upload.id)
+            _, home, first_hub = (world.machines[name] for name in ranking)
+
+            async def stall_body():
+                await asyncio.Event().wait()
+                yield b""
+
+            stalled_upload = home.process.start_task(
+                home.node.uploads.store_second_copy(world.create_upload(1), stall_body())
+            )
+            await world.create_channel(first_hub, "site-0").put_segment(upload, world.read_chunks(upload))
+            await asyncio.sleep(10)
+            await check(world, upload, home, stalled_upload)
+
+        run_script(run_scenario, **parameters)
+
+    monkeypatch.setattr(repair, "MIN_DEFERRABLE_BYTES", 0)
+    return run_check
+
+
+async def measure_seconds_until_held(world, upload, home):
+    start_time = get_time()
+    await world.wait_until(lambda: home in world.list_holders(upload.id))
+    return get_time() - start_time
+
+
+def test_move_starts_when_uploads_end(run_with_pending_move):
+    async def check_move(world, upload, home, stalled_upload):
+        stalled_upload.cancel()
+        assert 0 < await measure_seconds_until_held(world, upload, home) < 2
+        await world.wait_until(lambda: len(world.list_holders(upload.id)) == 2)
+
+    run_with_pending_move(check_move)
+
+
+def test_endless_upload_delays_a_move_boundedly(run_with_pending_move):
+    async def check_move(world, upload, home, _stalled_upload):
+        assert 15 < await measure_seconds_until_held(world, upload, home) < 25
+
+    run_with_pending_move(check_move)
+
+
+def test_lost_copy_makes_a_deferred_move_urgent(run_with_pending_move):
+    async def check_move(world, upload, home, _stalled_upload):
+        world.list_holders(upload.id)[0].crash()
+        assert 0 < await measure_seconds_until_held(world, upload, home) < 10
+
+    run_with_pending_move(check_move, repair_delay_seconds=1)
+
+
+def test_holders_repeat_a_move_that_a_restart_dropped(run_with_pending_move):
+    async def check_move(world, upload, home, _stalled_upload):
+        home.crash()
+        home.start()
+        assert 0 < await measure_seconds_until_held(world, upload, home) < 15
+
+    run_with_pending_move(check_move)
+
+
+def test_holder_near_its_cap_does_not_let_a_move_wait(run_with_pending_move):
+    async def check_move(world, upload, home, _stalled_upload):
+        assert home in world.list_holders(upload.id)
+
+    run_with_pending_move(check_move, storage_cap=25_000)
