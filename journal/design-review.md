@@ -35,6 +35,33 @@ steps and faults; that output was identical before and after the splits and rena
 | There are two HTTP clients, and three rate meters. | Agents need a blocking, fork-safe client. The meters serve deadlines, compression and display, and count different bytes. |
 | `client/fan_out.py`, `prefetch_pages` and `units.py` are not library calls. | An executor's threads would delay exit behind a frozen hub. The parser must refuse ambiguous units such as "m" and "Gb". |
 | `demo/experiment/analysis.py` computes Student's quantile itself. | Three lines, against a dependency on SciPy. |
-| `cli/site.py` and `cli/kit.py` import `ADDRESS` from `cli/hub.py`. | In `cli/options.py`, it would make every command import `deployment`. |
 | Single verbs remain where the receiver is the noun (`cache.insert`, `cursors.save`), or a library sets the convention. | A noun would only repeat the receiver. |
-| Two error messages say "no room". | The review changed no output. |
+
+## Second review
+
+**Method.** Another model read what the first had skipped: `cli`, `client`, `adapters`, `learning`, `demo`, `deployment`,
+`monitoring`, the messages and the connection limiter. It also read the tests' shared functions and most of the manual,
+and gave the commands and the Python API invalid and unusually saved input.
+
+| Fault | Change, each with a test |
+|---|---|
+| `ReplayBuffer.remove_segments` silently removed nothing when given one ID, or the result of `list_pruned`. | It accepts the first, and refuses the second. |
+| Credentials and pulled files each had an atomic write. The first did not sync the directory, and left its temporary file after a failure. Run by root, it made a node's file unreadable for the node. | `store/atomic_write.py` |
+| `kit reissue` dropped `memory_map = false`. A join code with a byte order mark was refused. | Both work. |
+| Addresses were validated in two halves, in several places. An inventory's error quoted a regular expression. | `validate_address` in `names.py` |
+| A path or a rejection's reason that is not UTF-8 caused a traceback. NumPy scalars were refused as `start` and `timeout`. | They are accepted. |
+| No test caught a vouch without a hash. The first attempt at one passed with that mutant too, because the simulator's scrub, every 20 s, found the damage first. | A scripted run evicts before the first scrub. It also fails if the vouch reads the page cache. |
+
+| Other finding | Change |
+|---|---|
+| The connection limiter woke an idle node 20 times a second. | It waits for a connection (`connection-limit.md`). |
+| Copies: the loop over page tokens (6), the default reason (9), a hub's member record (2), the `--output` option (2). | One definition each |
+| Copies in tests: a plain HTTPS client (3), the simulated runner (2), re-exported fixtures (6). | `tests/harness/`, `tests/conftest.py` |
+| The manual gave a hub 96 download slots instead of 48, and explained the inventory on three pages. | Corrected |
+
+| Left as it is | Why |
+|---|---|
+| An idle hub among six still uses about 2% of a core, without a history to audit. | In a profile by task, polls between hubs took 0.7 points and all timers 0.3. The rest was the event loop and native threads. Fewer polls would delay failure detection. |
+| The commands in `cli/hub.py` each import the operator's client. | At the top of the module, it would add about 50 ms to a hub's restart. |
+| The demo, the fault test and the simulator each check the promises. | They observe different things, and the fault test's checker is independent on purpose. |
+| A join code or TOML file in UTF-16 is refused. | The message names the remedy. |
