@@ -26,6 +26,7 @@ from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.admin import PruneSegments
 from replayhub.transport.messages.base import Upload
 
+INSTRUMENTATION = "experiments.upload_route.trace experiments.upload_route.slow_disk"
 HUB_NAMES = [f"hub-{number}" for number in range(1, 7)]
 PLACEMENT = Placement(dict.fromkeys(HUB_NAMES, 1))
 ROLES = {"first": (0, 0), "second": (1, 0), "peer": (1, -1)}  # The failing hub's index, and its rank for each segment.
@@ -38,7 +39,7 @@ SAVE_TIMEOUT_SECONDS = 500.0
 
 class Testbed:
     def __init__(self, network, topology, role, variant):
-        self._network, self._topology, self._variant = network, topology, variant
+        self._network, self._topology, self._variant = network, topology, f"{INSTRUMENTATION} {variant}"
         self._namespaces = dict(zip(network.nodes.values(), [*topology.hubs, topology.site], strict=True))
         hub_index, self._rank = ROLES[role]
         self._hub = network.nodes[HUB_NAMES[hub_index]]
@@ -121,7 +122,7 @@ def format_saves(saves):
 @click.option("--site-megabits", default=420.0, show_default=True)
 @click.option("--hub-megabits", default=280.0, show_default=True)
 @click.option("--queue-seconds", default=0.05, show_default=True)
-@click.option("--variant", default="experiments.upload_route.slow_disk", help="A module that imports the default one.")
+@click.option("--variant", default="", help="A further module that patches every node.")
 @click.pass_context
 def main(context, variant, **link_options):
     context.obj = Topology(len(HUB_NAMES), **link_options), variant

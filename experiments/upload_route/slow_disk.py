@@ -1,6 +1,6 @@
 """Variant: limits a node's disk to 5 MiB/s and 50 IOPS while the file named by REPLAYHUB_SLOW_DISK exists.
 
-It includes the variant `trace`. See journal/upload-hedging.md.
+See journal/upload-hedging.md.
 """
 
 import os
@@ -9,7 +9,6 @@ import time
 from pathlib import Path
 from unittest.mock import patch
 
-import experiments.upload_route.trace  # noqa: F401
 from replayhub.catalog.database import Database
 from replayhub.store.disk import DiskTemporaryFile
 

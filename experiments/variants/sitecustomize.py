@@ -1,4 +1,4 @@
-"""Runs the module named by REPLAYHUB_VARIANT in every Python process, so that it patches all nodes of a benchmark.
+"""Runs the modules named by REPLAYHUB_VARIANT in every Python process, so that they patch all nodes of a benchmark.
 
 PYTHONPATH=.:experiments/variants REPLAYHUB_VARIANT=experiments.write_path.direct python -m benchmarks.rounds.idle
 """
@@ -6,7 +6,7 @@ PYTHONPATH=.:experiments/variants REPLAYHUB_VARIANT=experiments.write_path.direc
 import importlib
 import os
 
-if module_name := os.environ.get("REPLAYHUB_VARIANT"):
+for module_name in os.environ.get("REPLAYHUB_VARIANT", "").split():
     try:
         importlib.import_module(module_name)
     except Exception as error:  # Python would only print it, and the benchmark would time the unpatched code.

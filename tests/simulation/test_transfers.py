@@ -16,7 +16,6 @@ from replayhub.node.fetcher import SegmentFetcher
 from replayhub.node.follower import CatalogFollower
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
-from replayhub.node.placement import Placement
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.segment.encoding import encode_segment
 from replayhub.site.mirror import CatalogMirror
@@ -180,53 +179,34 @@ async def test_hedges_stop_when_the_first_hub_recovers():
 
 
 @run_simulated
-async def test_overtaken_hub_is_named_in_the_hedge_and_demoted_for_doubling_periods():
+async def test_overtaken_hub_is_named_in_the_hedge():
     site = FakeSite(1000)
     await site.upload_segment()
     site.hubs[0].fault = "slow"
-    for demotion_seconds in (10, 20):
-        await site.upload_segment()
-        await asyncio.sleep(demotion_seconds - 1)
-        assert [hub.is_demoted for hub in site.hubs] == [True, False, False]
-        await asyncio.sleep(2)
-        assert not site.hubs[0].is_demoted
-    assert [upload.slow_hub for upload in site.hubs[1].uploads] == ["hub-0"] * 2
+    await site.upload_segment()
+    assert [upload.slow_hub for upload in site.hubs[1].uploads] == ["hub-0"]
 
 
-@pytest.mark.parametrize("is_named_by_site", [False, True])
-def test_second_copy_avoids_a_slow_hub(is_named_by_site):
+def test_second_copy_avoids_a_slow_hub():
     async def run_scenario(world):
         first_hub, slow_hub, other_hub = world.hubs
-        first_hub.node.links.get_link(slow_hub.name).record_upload(is_overtaken=not is_named_by_site)
         for index in range(8):
-            upload = replace(world.create_upload(index), slow_hub=slow_hub.name if is_named_by_site else None)
+            upload = replace(world.create_upload(index), slow_hub=slow_hub.name)
             await world.create_channel(first_hub, world.sites[0].name).put_segment(upload, world.read_chunks(upload))
             assert world.list_holders(upload.id) == [first_hub, other_hub]
 
     run_script(run_scenario)
 
 
-def test_hedge_avoids_the_peer_of_the_slow_hub():
-    async def run_scenario(world):
-        upload = world.create_upload(0)
-        ranking = Placement.from_settings(world.hubs[0].node.catalog.settings).rank_hubs(upload.id)
-        _slow_peer, other_peer, slow_hub, next_hub = (world.machines[name] for name in ranking)
-        channel = world.create_channel(next_hub, world.sites[0].name)
-        await channel.put_segment(replace(upload, slow_hub=slow_hub.name), world.read_chunks(upload))
-        assert set(world.list_holders(upload.id)) == {next_hub, other_peer}
-
-    run_script(run_scenario, hub_count=4)
-
-
 @run_simulated
-async def test_uploads_go_to_the_nearest_standby_while_the_preferred_hub_is_demoted():
+async def test_uploads_go_to_the_nearest_standby_while_the_preferred_hub_is_unreachable():
     preferred, distant, near = hubs = FakeSite(1000).hubs
     distant.round_trip_samples.append(0.07)
     near.round_trip_samples.extend([0.02, 0.5])
     mirror = CatalogMirror(Mock(links=Mock(list_reachable=hubs.copy)), preferred.name)
     assert mirror.rank_hubs(by_distance=True) == [preferred, near, distant]
-    preferred.record_upload(is_overtaken=True)
-    assert mirror.rank_hubs(by_distance=True) == [near, distant, preferred]
+    hubs.remove(preferred)
+    assert mirror.rank_hubs(by_distance=True) == [near, distant]
 
 
 @pytest.mark.parametrize(("fault", "expected_counts"), [(None, range(1, 2)), ("frozen", range(20, 30))])

@@ -59,6 +59,4 @@ class UploadReceiver:
 
     def _list_peers(self, upload: Upload) -> list[HubLink]:
         links = [link for link in self._node.list_sources(upload.id) if link.is_accepting]
-        # The cause of a hedge may also be the peer that `slow_hub` chose, which ranks the hubs in the same order.
-        suspects = [link for link in links if link.name != upload.slow_hub][:1] if upload.slow_hub else []
-        return sorted(links, key=lambda link: (link.is_demoted or link.name == upload.slow_hub, link in suspects))
+        return sorted(links, key=lambda link: link.name == upload.slow_hub)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from typing import Any, NamedTuple, NoReturn
@@ -20,8 +19,6 @@ from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 logger = logging.getLogger(__name__)
 
 ROUND_TRIP_SAMPLE_COUNT = 5
-FIRST_DEMOTION_SECONDS = 10.0
-MAX_DEMOTION_SECONDS = 160.0
 
 
 class CompletedSync(NamedTuple):
@@ -50,8 +47,6 @@ class HubLink:
         # session in which they were requested, so nothing that a wiped hub sent earlier can arrive after its recovery.
         self.session = environment.create_nonce()
         self.remote_session = 0  # The hub's `session` for this node.
-        self._demotion_seconds = FIRST_DEMOTION_SECONDS
-        self._demotion_end_time = -math.inf
         self._create_nonce = environment.create_nonce
         self._changed = changed
 
@@ -63,19 +58,6 @@ class HubLink:
     def round_trip_seconds(self) -> float:
         """The shortest recent round trip, which excludes handshakes and queues."""
         return min(self.round_trip_samples, default=0.0)
-
-    @property
-    def is_demoted(self) -> bool:
-        """Whether to try the other hubs first. A hub with a slow disk still answers syncs, so `is_up` misses it."""
-        return get_time() < self._demotion_end_time
-
-    def record_upload(self, *, is_overtaken: bool) -> None:
-        if not is_overtaken:
-            self._demotion_seconds = FIRST_DEMOTION_SECONDS
-        elif not self.is_demoted:
-            self._demotion_end_time = get_time() + self._demotion_seconds
-            self._demotion_seconds = min(MAX_DEMOTION_SECONDS, 2 * self._demotion_seconds)
-            self._changed.notify()
 
     def get_sync_after(self, exchange_count: int) -> CompletedSync | None:
         """Return the latest completed sync, if it started after `exchange_count` was read from this link."""

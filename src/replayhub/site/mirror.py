@@ -32,11 +32,11 @@ class CatalogMirror:
         `by_distance` puts the nearest standby first. That suits uploads, which are urgent and a small part of the load.
         """
 
-        def get_rank(link: HubLink) -> tuple[bool, bool, bool, int, bytes]:
+        def get_rank(link: HubLink) -> tuple[bool, bool, int, bytes]:
             is_isolated = not (link.state and link.state.has_peer)
             tiebreak = blake3(f"{self._node.name}/{link.name}".encode()).digest(8)
             distance = int(link.round_trip_seconds / DISTANCE_STEP_SECONDS) if by_distance else 0
-            return is_isolated, link.is_demoted, link.name != self._preferred_hub, distance, tiebreak
+            return is_isolated, link.name != self._preferred_hub, distance, tiebreak
 
         return sorted(self._node.links.list_reachable(), key=get_rank)
 
