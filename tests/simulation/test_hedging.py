@@ -21,13 +21,9 @@ from tests.harness.scripted_world import run_script
 CHUNK = bytes(2_000_000)
 CHUNK_COUNT = 20
 UPLOAD = Upload("0" * 64, CHUNK_COUNT * len(CHUNK))
+READ_SECONDS = 0.03
 REPLY_SECONDS = 0.5  # For the end of the second copy, and the add.
 SLOW_WRITE_SECONDS = len(CHUNK) / (5 * 2**20)
-
-
-async def read_chunks(_start, _stop):
-    for _ in range(CHUNK_COUNT):
-        yield CHUNK
 
 
 class BufferedHub(HubLink):
@@ -81,6 +77,8 @@ class BufferedHub(HubLink):
                 self._backlog_start_time = arrival_time
                 await asyncio.sleep(SLOW_WRITE_SECONDS)
                 self._backlog_start_time = math.inf
+            elif self.fault == "congested":
+                await asyncio.sleep(SLOW_WRITE_SECONDS)
 
 
 class UploadingSite:
@@ -93,9 +91,14 @@ class UploadingSite:
     def list_upload_counts(self):
         return [hub.upload_count for hub in self.hubs]
 
+    async def _read_chunks(self, _start, _stop):
+        for _ in range(CHUNK_COUNT):
+            await asyncio.sleep(READ_SECONDS)
+            yield CHUNK
+
     async def time_upload(self):
         start_time = get_time()
-        await upload_hedged(UPLOAD, read_chunks, lambda: [hub for hub in self.hubs if hub.is_up], self._monitor)
+        await upload_hedged(UPLOAD, self._read_chunks, lambda: [hub for hub in self.hubs if hub.is_up], self._monitor)
         return get_time() - start_time
 
 
@@ -110,10 +113,20 @@ async def test_fault_at_any_stage_costs_one_hedge_and_under_two_seconds(fault, b
     for delay_milliseconds in range(0, 1251, 50):
         site = UploadingSite(buffered_chunk_count=buffered_chunk_count)
         usual_seconds = await site.time_upload()
-        assert usual_seconds == pytest.approx(1.26, abs=0.01)
+        assert usual_seconds == pytest.approx(1.29, abs=0.01)
         set_later(delay_milliseconds / 1000, site.hubs[0], fault=fault)
         assert await site.time_upload() < usual_seconds + 2
         assert sum(site.list_upload_counts()[1:]) <= 1
+
+
+@pytest.mark.parametrize("buffered_chunk_count", [2, 5, 10, 14])
+@run_simulated
+async def test_hub_that_stays_slow_does_not_cancel_its_hedge(buffered_chunk_count):
+    site = UploadingSite(buffered_chunk_count=buffered_chunk_count)
+    await site.time_upload()
+    site.hubs[0].fault = "congested"
+    await site.time_upload()
+    assert site.list_upload_counts() == [2, 1, 0, 0, 0, 0]
 
 
 @pytest.mark.parametrize(("megabits_per_second", "reply_seconds"), [(130, 0.5), (200, 1.4), (400, 2.1)])

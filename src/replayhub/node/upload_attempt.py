@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncGenerator, Collection
 from typing import Self
 
@@ -17,6 +18,7 @@ LINK_QUEUE_BYTES = 12_000_000  # A probe may wait behind this much data: 0.1 s a
 DISK_QUEUE_BYTES = 20_000_000  # More than the writes that one transfer may have in progress.
 INITIAL_TIMEOUT_SECONDS = 5.0  # Before the first throughput sample.
 PROBES_PER_TIMEOUT = 5
+RECOVERY_SECONDS = 1.0  # A slow hub accepts bytes in bursts, and seems healthy for a moment after each.
 
 
 def _compute_timeout(monitor: ThroughputMonitor, queued_bytes: int) -> float:
@@ -27,12 +29,13 @@ def _compute_timeout(monitor: ThroughputMonitor, queued_bytes: int) -> float:
 
 class UploadAttempt:
     def __init__(self, channel: Channel, deadline: ProgressDeadline, monitor: ThroughputMonitor) -> None:
-        self.is_superseded = False  # It ended because another attempt had sent more, and was not overdue.
+        self.is_superseded = False  # It ended because another attempt had sent more, and was healthy.
         self._channel = channel
         self._deadline = deadline
         self._probe = Ping(disk_timeout_seconds=min(MAX_WAIT_SECONDS, _compute_timeout(monitor, DISK_QUEUE_BYTES)))
         self._is_probe_refused = False
         self._max_silence_seconds = _compute_timeout(monitor, LINK_QUEUE_BYTES)
+        self._last_expiry_time = -math.inf
         self._contact_time = get_time()
 
     @property
@@ -62,16 +65,19 @@ class UploadAttempt:
                 chunk = await anext(chunks, None)
             if chunk is None:
                 return
-            sent_bytes = self._deadline.transferred_bytes
-            if any(other._deadline.transferred_bytes > sent_bytes and not other.is_overdue for other in others):
+            if any(map(self._is_superseded_by, others)):
                 self.is_superseded = True
                 raise UnavailableError("The upload continues at a hub that has received more of it.")
             self._deadline.record_progress(len(chunk))
-            self._record_contact()
             yield chunk
+            self._record_contact()
+
+    def _is_superseded_by(self, other: Self) -> bool:
+        is_healthy = not other.is_overdue and get_time() - other._last_expiry_time > RECOVERY_SECONDS
+        return is_healthy and other._deadline.transferred_bytes > self._deadline.transferred_bytes
 
     async def _probe_hub(self) -> None:
-        """Probe until the hub refuses. That is final, because a slow disk seems to recover with each burst it takes."""
+        """Probe until the hub refuses, which makes this attempt overdue permanently."""
         while not self._is_probe_refused:
             await asyncio.sleep(self._max_silence_seconds / PROBES_PER_TIMEOUT)
             try:
@@ -81,6 +87,8 @@ class UploadAttempt:
                 self._is_probe_refused = not isinstance(error, UnreachableError)
 
     def _record_contact(self) -> None:
+        if self._deadline.is_expired:
+            self._last_expiry_time = get_time()
         if self.silence_seconds > self._max_silence_seconds:  # Otherwise each such gap would start and end a hedge.
             self._max_silence_seconds = 2 * self.silence_seconds
         self._contact_time = get_time()
