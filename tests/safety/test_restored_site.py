@@ -41,7 +41,7 @@ def test_acknowledged_discard_survives_the_immediate_loss_of_the_disk(start_netw
 
 
 def test_full_discard_list_forgets_nothing(monkeypatch):
-    monkeypatch.setattr("replayhub.site.egress.MAX_DISCARD_COUNT", 1)
+    monkeypatch.setattr("replayhub.site.discards.MAX_DISCARD_COUNT", 1)
 
     async def discard_twice(world):
         site, uploads = world.sites[0], [world.create_upload(index) for index in range(2)]
@@ -52,7 +52,7 @@ def test_full_discard_list_forgets_nothing(monkeypatch):
             # Without a file, because the simulator reports every deletion of an unsaved segment.
             site.node.outbox.entries[upload.id] = OutboxEntry(upload, 0.0)
             assert (await channel.call(DiscardOutbox([upload.id]))).discarded_ids == [upload.id]
-        assert [discard.id_prefix for discard in site.node.egress.list_discards()] == [uploads[0].id[:16]]
+        assert [discard.id_prefix for discard in site.node.discarder.list_discards()] == [uploads[0].id[:16]]
 
     run_script(discard_twice)
 
@@ -96,3 +96,13 @@ def get_authentication_error(network):
     except AuthenticationError as error:
         return str(error)
     return None
+
+
+def test_truncated_token_hash_file_is_refused_and_a_reissue_repairs_it(start_network):
+    network = start_network(2, 1)
+    directory = NodeDirectory(network.sites[0].directory)
+    directory.agent_token_hash_path.write_text("")
+    with pytest.raises(ConfigurationError, match="kit reissue"):
+        directory.load_agent_token_hash()
+    run_cli("kit", "reissue", "--yes", "--kit", directory.agent_kit_path)
+    wait_until(lambda: get_authentication_error(network) is None)

@@ -1,5 +1,6 @@
 """The files of a node's directory."""
 
+import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -109,7 +110,10 @@ class NodeDirectory:
         return read_text(self.token_path).strip()
 
     def load_agent_token_hash(self) -> str:
-        return read_text(self.agent_token_hash_path).strip()
+        token_hash = read_text(self.agent_token_hash_path).strip()
+        if not re.fullmatch("[0-9a-f]{64}", token_hash):
+            raise ConfigurationError(f"{self.agent_token_hash_path} is damaged. Run 'replayhub kit reissue'.")
+        return token_hash
 
     def load_identity(self) -> NodeIdentity:
         try:

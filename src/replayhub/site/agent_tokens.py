@@ -14,7 +14,7 @@ class AgentTokens:
         previous_hash = self._database.get_value("agent_token", str)
         if previous_hash != token_hash:
             await self.revoke_hashes([previous_hash] if previous_hash else [])
-            await self._database.write(lambda transaction: transaction.set_value("agent_token", token_hash))
+            await self._database.set_value("agent_token", token_hash)
 
     async def revoke_hashes(self, token_hashes: list[str]) -> None:
         def save_hashes(transaction: Transaction) -> None:

@@ -1,36 +1,27 @@
-"""Decides what may leave the site, remembers what may have left, and recalls what has not."""
+"""Decides what may leave the site, and remembers what may have left."""
 
 import contextlib
 import logging
-from collections import Counter
-from collections.abc import Awaitable, Callable
 
 from replayhub.catalog.database import Transaction
 from replayhub.catalog.records import Add
 from replayhub.errors import ConflictError, SchemaMismatchError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
-from replayhub.node.placement import COPY_COUNT
 from replayhub.node.schemas import enforce_schema
 from replayhub.segment.header import MAX_HEADER_BYTES
 from replayhub.site.outbox import Outbox
 from replayhub.store.chunks import ChunkReader
-from replayhub.transport.messages import safety
 from replayhub.transport.messages.base import Upload
-from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard, SiteReport
-from replayhub.transport.service import Principal
 
 logger = logging.getLogger(__name__)
 
-ID_PREFIX_LENGTH = 16
-
 
 class Egress:
-    def __init__(self, node: Node, outbox: Outbox, sync_reports: Callable[[], Awaitable[list[SiteReport]]]) -> None:
+    def __init__(self, node: Node, outbox: Outbox) -> None:
         self.held_ids: set[str] = set()  # Refused by the present schemas. They stay in the outbox.
         self._node = node
         self._outbox = outbox
-        self._sync_reports = sync_reports
         # No upload is recorded on disk, which would delay it. So any entry of an earlier process may have been sent.
         self._sent_ids = set(outbox.entries)
         self._discarded_ids: set[str] = set()
@@ -74,41 +65,7 @@ class Egress:
                 self.held_ids.clear()
                 self._outbox.changed.notify()
 
-    async def handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
-        queued_ids, nonce = sorted(self._outbox.entries.keys() & request.ids), self._node.environment.create_nonce()
-        await self._record_discards([Discard(segment_id[:ID_PREFIX_LENGTH], nonce) for segment_id in queued_ids], [])
-        discarded_ids = await self._discard_entries(queued_ids)
-        reports = await self._sync_reports() if discarded_ids else []
-        counts = Counter(item.id_prefix for report in reports for item in set(report.discards) if item.nonce == nonce)
-        # A backup may hold these entries. A restored site reads the reports of all hubs but one before it uploads
-        # (R16), so it repeats a discard that two hubs store. Any other discard is final only after a prune.
-        mirrored_ids = {item for item in discarded_ids if counts[item[:ID_PREFIX_LENGTH]] >= COPY_COUNT}
-        recalled_ids = mirrored_ids - self.find_exposed(discarded_ids)
-        pruned_ids = self._node.catalog.look_up(request.ids).prunes.keys()
-        return safety.DiscardResult(discarded_ids, sorted(set(request.ids) - recalled_ids - pruned_ids))
-
-    def list_discards(self) -> list[Discard]:
-        return self._node.database.get_value("discards", list[Discard]) or []
-
-    async def repeat_discards(self, reported: list[Discard]) -> None:
-        """Keep a restored outbox from uploading what was discarded since its backup."""
-        known = set(self.list_discards())
-        # This disk has no record of these discards, so the site's user requested them after its publications.
-        later = [discard for discard in reported if discard not in known]
-        prefixes = {discard.id_prefix for discard in later}
-        await self._discard_entries([item for item in self._outbox.entries if item[:ID_PREFIX_LENGTH] in prefixes])
-        await self._record_discards([], reported)
-
-    async def _record_discards(self, requested: list[Discard], reported: list[Discard]) -> None:
-        def append_discards(transaction: Transaction) -> None:
-            earlier = transaction.get_value("discards", list[Discard]) or []
-            # A full list omits new discards, which then need a prune. It never forgets an acknowledged one.
-            transaction.set_value("discards", list(dict.fromkeys(reported + earlier + requested))[:MAX_DISCARD_COUNT])
-
-        if requested or reported:
-            await self._node.database.write(append_discards)
-
-    async def _discard_entries(self, segment_ids: list[str]) -> list[str]:
+    async def discard_entries(self, segment_ids: list[str]) -> list[str]:
         discarded_ids = []
         for segment_id in segment_ids:
             if await self._outbox.discard_entry(segment_id):

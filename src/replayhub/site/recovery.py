@@ -11,7 +11,7 @@ from replayhub.node.hedging import run_hedged
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import Cursor, CursorStore
-from replayhub.site.egress import Egress
+from replayhub.site.discards import Discarder
 from replayhub.site.mirror import CatalogMirror
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
@@ -28,14 +28,14 @@ def is_registered(node: Node) -> bool:
 
 class SiteRecovery:
     def __init__(
-        self, node: Node, cursors: CursorStore, mirror: CatalogMirror, egress: Egress, tokens: AgentTokens
+        self, node: Node, cursors: CursorStore, mirror: CatalogMirror, discarder: Discarder, tokens: AgentTokens
     ) -> None:
         self._node = node
         self._catalog = node.catalog
         self._links = node.links
         self._cursors = cursors
         self._mirror = mirror
-        self._egress = egress
+        self._discarder = discarder
         self._tokens = tokens
         self._exchange_counts: dict[HubLink, int] = {}
 
@@ -77,7 +77,7 @@ class SiteRecovery:
         # includes its registration: without one, it has handed out nothing.
         was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
         await self._restore_cursors(report, DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet())
-        await self._egress.repeat_discards([discard for item in stored for discard in item.discards])
+        await self._discarder.repeat_discards([discard for item in stored for discard in item.discards])
         await self._tokens.revoke_hashes([token_hash for item in stored for token_hash in item.revoked_token_hashes])
         await self._node.disk.finish_recovery(generation, report.recovery_count if report else 0)
 

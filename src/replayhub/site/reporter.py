@@ -9,11 +9,11 @@ from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import CursorStore
-from replayhub.site.egress import Egress
-from replayhub.transport.messages.replication import GetSiteReport, SiteReport, StoreSiteReport
+from replayhub.transport.messages.replication import Discard, GetSiteReport, SiteReport, StoreSiteReport
 from replayhub.transport.messages.status import SiteStatus
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
+DISCARDS_KEY = "discards"
 CHECK_INTERVAL_SECONDS = 0.5
 BUSY_INTERVAL_SECONDS = 5.0
 IDLE_INTERVAL_SECONDS = 60.0
@@ -22,16 +22,10 @@ SYNC_TIMEOUT_SECONDS = 5.0  # For each of two calls, within the default timeout 
 
 class Reporter:
     def __init__(
-        self,
-        node: Node,
-        cursors: CursorStore,
-        egress: Egress,
-        tokens: AgentTokens,
-        get_status: Callable[[], SiteStatus],
+        self, node: Node, cursors: CursorStore, tokens: AgentTokens, get_status: Callable[[], SiteStatus]
     ) -> None:
         self._node = node
         self._cursors = cursors
-        self._egress = egress
         self._tokens = tokens
         self._get_status = get_status
         self._last_time = -math.inf
@@ -67,7 +61,7 @@ class Reporter:
             {name: export_dot_set(node.catalog, item.committed) for name, item in self._cursors.by_agent.items()},
             node.disk.recovery_count,
             node.disk.get_version(),
-            self._egress.list_discards(),
+            node.database.get_value(DISCARDS_KEY, list[Discard]) or [],
             self._tokens.revoked_hashes,
         )
         previous_disks = await call_each(links, StoreSiteReport(report), timeout_seconds)

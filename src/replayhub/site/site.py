@@ -20,6 +20,7 @@ from replayhub.site import prefetch, reporter
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
+from replayhub.site.discards import Discarder
 from replayhub.site.egress import Egress
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.outbox import Outbox
@@ -62,17 +63,16 @@ class Site(Node):
         self.mirror = CatalogMirror(self, options.preferred_hub)
         self.outbox = Outbox(self, options.outbox_bytes)
         self.agent_tokens = AgentTokens(self.database)
-        self.egress = Egress(self, self.outbox, lambda: self.reporter.sync_reports())
+        self.egress = Egress(self, self.outbox)
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.cursors = CursorStore(self.database)
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
         self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, self.outbox)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
-        self.recovery = SiteRecovery(self, self.cursors, self.mirror, self.egress, self.agent_tokens)
-        self.reporter: reporter.Reporter = reporter.Reporter(
-            self, self.cursors, self.egress, self.agent_tokens, self.get_status
-        )
+        self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)
+        self.discarder = Discarder(self, self.outbox, self.egress, self.reporter)
+        self.recovery = SiteRecovery(self, self.cursors, self.mirror, self.discarder, self.agent_tokens)
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
         self.read_pool = AdmissionPool(
             "downloads", environment.random, slot_count=64, client_slot_count=64, client_queue_length=256
@@ -99,7 +99,7 @@ class Site(Node):
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
             safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
             safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
-            safety.DiscardOutbox: Route(AGENTS, self.egress.handle_discard, needs_readiness=False),
+            safety.DiscardOutbox: Route(AGENTS, self.discarder.handle_discard, needs_readiness=False),
             safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
             reader.SampleSegments: Route(AGENTS, reader_requests.handle_sample),

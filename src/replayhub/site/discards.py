@@ -1,0 +1,57 @@
+"""Deletes unsaved segments on request, and keeps a restored backup from uploading them."""
+
+from collections import Counter
+
+from replayhub.catalog.database import Transaction
+from replayhub.node.base import Node
+from replayhub.node.placement import COPY_COUNT
+from replayhub.site.egress import Egress
+from replayhub.site.outbox import Outbox
+from replayhub.site.reporter import DISCARDS_KEY, Reporter
+from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard
+from replayhub.transport.messages.safety import DiscardOutbox, DiscardResult
+from replayhub.transport.service import Principal
+
+ID_PREFIX_LENGTH = 16
+
+
+class Discarder:
+    def __init__(self, node: Node, outbox: Outbox, egress: Egress, reporter: Reporter) -> None:
+        self._node = node
+        self._outbox = outbox
+        self._egress = egress
+        self._reporter = reporter
+
+    async def handle_discard(self, _principal: Principal, request: DiscardOutbox) -> DiscardResult:
+        queued_ids, nonce = sorted(self._outbox.entries.keys() & request.ids), self._node.environment.create_nonce()
+        await self._record_discards([Discard(segment_id[:ID_PREFIX_LENGTH], nonce) for segment_id in queued_ids])
+        discarded_ids = await self._egress.discard_entries(queued_ids)
+        reports = await self._reporter.sync_reports() if discarded_ids else []
+        counts = Counter(item.id_prefix for report in reports for item in set(report.discards) if item.nonce == nonce)
+        # A backup may hold these entries. A restored site reads the reports of all hubs but one before it uploads
+        # (R16), so it repeats a discard that two hubs store. Any other discard is final only after a prune.
+        mirrored_ids = {item for item in discarded_ids if counts[item[:ID_PREFIX_LENGTH]] >= COPY_COUNT}
+        recalled_ids = mirrored_ids - self._egress.find_exposed(discarded_ids)
+        pruned_ids = self._node.catalog.look_up(request.ids).prunes.keys()
+        return DiscardResult(discarded_ids, sorted(set(request.ids) - recalled_ids - pruned_ids))
+
+    def list_discards(self) -> list[Discard]:
+        return self._node.database.get_value(DISCARDS_KEY, list[Discard]) or []
+
+    async def repeat_discards(self, reported: list[Discard]) -> None:
+        """Keep a restored outbox from uploading what was discarded since its backup."""
+        # This disk has no record of these discards, so the site's user requested them after its publications.
+        prefixes = {discard.id_prefix for discard in set(reported).difference(self.list_discards())}
+        queued_ids = [segment_id for segment_id in self._outbox.entries if segment_id[:ID_PREFIX_LENGTH] in prefixes]
+        await self._egress.discard_entries(queued_ids)
+        await self._record_discards(reported, are_reported=True)
+
+    async def _record_discards(self, discards: list[Discard], *, are_reported: bool = False) -> None:
+        def merge_discards(transaction: Transaction) -> None:
+            stored = transaction.get_value(DISCARDS_KEY, list[Discard]) or []
+            # A full list omits new discards, which then need a prune. It never forgets an acknowledged one.
+            merged = dict.fromkeys(discards + stored if are_reported else stored + discards)
+            transaction.set_value(DISCARDS_KEY, list(merged)[:MAX_DISCARD_COUNT])
+
+        if discards:
+            await self._node.database.write(merge_discards)
