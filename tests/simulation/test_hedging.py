@@ -172,6 +172,15 @@ async def test_repeated_silence_on_a_slow_link_causes_one_short_hedge():
     assert site.sent_bytes <= 1.1 * UPLOAD.size
 
 
+@pytest.mark.parametrize("megabits_per_second", [30, 400])
+@run_simulated
+async def test_hedges_stop_after_the_link_has_slowed_down(megabits_per_second):
+    site = UploadingSite(megabits_per_second)
+    await site.time_upload()
+    site.limiter = RateLimiter(4e6 / 8)
+    assert await site.time_upload() < 1.5 * 80
+
+
 @run_simulated
 async def test_hub_of_a_cancelled_hedge_is_used_again():
     site = UploadingSite(30, buffered_chunk_count=1)

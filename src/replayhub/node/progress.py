@@ -47,13 +47,16 @@ class ThroughputMonitor:
     def track_transfer(self, link: HubLink, size: int) -> Iterator["ProgressDeadline"]:
         """Yield the deadline of a transfer, which becomes a sample unless it raises."""
         self.active_count += 1
-        start_time, deadline = get_time(), ProgressDeadline(self, link, size)
+        deadline = ProgressDeadline(self, link, size)
         try:
             yield deadline
         finally:
             self.active_count -= 1
+        self.record_sample(deadline)
+
+    def record_sample(self, deadline: "ProgressDeadline") -> None:
         if deadline.transferred_bytes >= MIN_SAMPLE_BYTES:
-            self._samples.append((get_time() - start_time) / deadline.transferred_bytes)
+            self._samples.append((get_time() - deadline.start_time) / deadline.transferred_bytes)
 
 
 class ProgressDeadline:
@@ -66,7 +69,7 @@ class ProgressDeadline:
         self._monitor = monitor
         self._link = link
         self._size = size
-        self._start_time = get_time()
+        self.start_time = get_time()
         self.transferred_bytes = 0
         self._end_time = math.inf
         self.record_progress(0)
@@ -82,7 +85,7 @@ class ProgressDeadline:
 
     def record_progress(self, byte_count: int) -> None:
         self.transferred_bytes += byte_count
-        if get_time() - self._start_time > SLOW_TRANSFER_SECONDS:
+        if get_time() - self.start_time > SLOW_TRANSFER_SECONDS:
             self._monitor.record_slow_progress()
         stall_time = get_time() + STALL_SECONDS + self._get_allowed_seconds(min(self._size, BUFFERED_BYTES))
         if self.transferred_bytes < self._size:

@@ -32,6 +32,7 @@ class UploadAttempt:
         self.is_superseded = False  # It ended because another attempt had sent more, and was healthy.
         self._channel = channel
         self._deadline = deadline
+        self._monitor = monitor
         self._probe = Ping(disk_timeout_seconds=min(MAX_WAIT_SECONDS, _compute_timeout(monitor, DISK_QUEUE_BYTES)))
         self._is_probe_refused = False
         self._max_silence_seconds = _compute_timeout(monitor, LINK_QUEUE_BYTES)
@@ -48,29 +49,33 @@ class UploadAttempt:
         """Whether the hub is silent, its disk is slow, or the transfer is much slower than usual."""
         return self.silence_seconds > self._max_silence_seconds or self._is_probe_refused or self._deadline.is_expired
 
-    async def send_segment(self, upload: Upload, chunks: AsyncGenerator[Chunk, None], others: Collection[Self]) -> None:
-        """Upload `chunks`, unless one of the `others` supersedes this attempt."""
+    async def send_segment(
+        self, upload: Upload, chunks: AsyncGenerator[Chunk, None], attempts: Collection[Self]
+    ) -> None:
+        """Upload `chunks`, unless one of `attempts`, which includes this one, supersedes it."""
         probing = asyncio.create_task(self._probe_hub())
         try:
-            async with contextlib.aclosing(chunks), contextlib.aclosing(self._generate_body(chunks, others)) as body:
+            async with contextlib.aclosing(chunks), contextlib.aclosing(self._generate_body(chunks, attempts)) as body:
                 await self._channel.put_segment(upload, body)
         finally:
             await cancel_tasks([probing])
 
     async def _generate_body(
-        self, chunks: AsyncGenerator[Chunk, None], others: Collection[Self]
+        self, chunks: AsyncGenerator[Chunk, None], attempts: Collection[Self]
     ) -> AsyncGenerator[Chunk, None]:
         while True:
             with self._deadline.pause():  # A wait for the source says nothing about the hub.
                 chunk = await anext(chunks, None)
             if chunk is None:
                 return
-            if any(map(self._is_superseded_by, others)):
+            if any(map(self._is_superseded_by, attempts)):
                 self.is_superseded = True
                 raise UnavailableError("The upload continues at a hub that has received more of it.")
             self._deadline.record_progress(len(chunk))
             yield chunk
             self._record_contact()
+            if self._deadline.is_expired and self is not next(iter(attempts)):
+                self._monitor.record_sample(self._deadline)  # A hedge is slow too, so this node's link has slowed down.
 
     def _is_superseded_by(self, other: Self) -> bool:
         is_healthy = not other.is_overdue and get_time() - other._last_expiry_time > RECOVERY_SECONDS
