@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
-from replayhub import AuthenticationError
 from replayhub.deployment.config import NodeDirectory
+from replayhub.errors import AuthenticationError, ConfigurationError
 from replayhub.site.outbox import OutboxEntry
 from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.safety import DiscardOutbox, SetSchema
