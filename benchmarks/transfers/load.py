@@ -53,7 +53,7 @@ def create_object(size: int) -> tuple[str, bytes]:
 def upload_objects(clients: list[StoreClient], object_count: int, size: int, max_seconds: float) -> ClientResult:
     client = clients[_process_index % len(clients)]
     retry_call(lambda: client.prepare_upload(*create_object(1000))())  # Opens the connection.
-    objects = (create_object(size) for _ in range(object_count))
+    objects = [create_object(size) for _ in range(object_count)]  # Kept, so that no timed request frees one.
     uploads = {object_id: client.prepare_upload(object_id, data) for object_id, data in objects}
     result = ClientResult()
     _start_barrier.wait(TIMEOUT_SECONDS)

@@ -23,7 +23,7 @@ from benchmarks.transfers.table import Figures
 
 SAVE_COUNT = 15
 WRITER_COUNT = 8
-SAVES_PER_WRITER = 8  # Long enough to include background work, such as moving replicas to their homes.
+SAVES_PER_WRITER = 8
 SERVING_READER_COUNT = 32
 LOAD_SECONDS = 3.0
 SERVING_SECONDS = 15.0
@@ -44,11 +44,20 @@ def save_sequentially(client: StoreClient, size: int) -> ClientResult:
     return results[0]
 
 
-def save_concurrently(clients: list[StoreClient], size: int) -> tuple[list[ClientResult], float]:
-    """Spread the writers over `clients`, and return their results and their total MB/s."""
-    with run_clients(WRITER_COUNT, LOAD_CORES, upload_objects, clients, SAVES_PER_WRITER, size, 60) as writers:
-        start_time = time.monotonic()
-    return writers, compute_rates(writers, start_time, size)[0]
+def verify_saves(client: StoreClient, results: list[ClientResult]) -> None:
+    object_ids = {key: object_id for result in results for key, object_id in result.object_ids.items()}
+    with run_clients(1, LOAD_CORES, verify_objects, client, object_ids):
+        pass
+
+
+def measure_throughput(store_type: type[Store], size: int, *, use_all_nodes: bool) -> float:
+    """Return the writers' total MB/s on a new store. A virtual disk can slow down after the first gigabytes."""
+    with run_store(store_type, SERVER_CORES) as (store, client):
+        clients = [store.create_client(index) or client for index in range(PEER_COUNT)] if use_all_nodes else [client]
+        with run_clients(WRITER_COUNT, LOAD_CORES, upload_objects, clients, SAVES_PER_WRITER, size, 60) as writers:
+            start_time = time.monotonic()
+        verify_saves(client, writers)
+    return compute_rates(writers, start_time, size)[0]
 
 
 @contextlib.contextmanager
@@ -66,27 +75,18 @@ def compute_rates(results: list[ClientResult], start_time: float, size: int) -> 
 
 
 def measure_saves(store_type: type[Store], size: int, reader_count: int) -> Figures:
-    with run_store(store_type, SERVER_CORES) as (store, client):
+    with run_store(store_type, SERVER_CORES) as (_, client):
         idle = save_sequentially(client, size)
-        writers, single_node_rate = save_concurrently([client], size)
-        node_clients = [store.create_client(index) or client for index in range(PEER_COUNT)]
-        spread_writers, spread_rate = save_concurrently(node_clients, size)
         with run_readers(client, reader_count, idle.object_ids) as readers:
             start_time = time.monotonic()
             time.sleep(RAMP_UP_SECONDS)
             loaded = save_sequentially(client, size)
         download_rate, reader_cores = compute_rates(readers, start_time, size)
-        object_ids = {
-            key: value
-            for result in (idle, *writers, *spread_writers, loaded)
-            for key, value in result.object_ids.items()
-        }
-        with run_clients(1, LOAD_CORES, verify_objects, client, object_ids):
-            pass
+        verify_saves(client, [idle, loaded])
     return {
         "save ms": 1000 * statistics.median(idle.durations),
-        "8 writers MB/s": spread_rate,
-        "at one node MB/s": single_node_rate,
+        "8 writers MB/s": measure_throughput(store_type, size, use_all_nodes=True),
+        "at one node MB/s": measure_throughput(store_type, size, use_all_nodes=False),
         "save behind readers ms": 1000 * statistics.median(loaded.durations),
         "readers MB/s": download_rate,
         "reader cores": reader_cores,
