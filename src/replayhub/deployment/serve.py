@@ -43,6 +43,7 @@ logger = logging.getLogger(__name__)
 
 DELETION_CHECK_INTERVAL_SECONDS = 1.0
 DISK_THREAD_COUNT = 64
+MALLOC_THRESHOLD_BYTES = 8 * 1024 * 1024
 MAX_HUB_TLS_THREAD_COUNT = 8
 EXIT_TIMEOUT_SECONDS = 30.0
 SITE_TLS_THREAD_COUNT = 2
@@ -132,6 +133,8 @@ class _NodeProcess:
     def run(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        # After it frees a mapping this large, glibc reuses freed chunks instead of unmapping them. See mallopt(3).
+        bytes(MALLOC_THRESHOLD_BYTES)
         tls_paths = self._directory.certificate_path, self._directory.key_path
         with (
             contextlib.closing(self._data),
