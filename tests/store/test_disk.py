@@ -1,7 +1,14 @@
+import contextlib
+import errno
 import subprocess
 import sys
+from unittest.mock import Mock
 
+import psutil
 import pytest
+
+from replayhub.store import disk
+from replayhub.store.volume import DiskError
 
 MOUNT_SCRIPT = """
 mount -t ramfs ramfs "$0" && cd "$0" && mkdir lower upper work merged &&
@@ -26,3 +33,15 @@ def test_volume_works_on_an_overlay_without_direct_io(tmp_path):
     if not result.stdout:  # `cd -` prints the directory.
         pytest.skip("Unprivileged overlay mounts are not available.")
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("is_open_failing", [False, True])
+def test_temporary_file_leaves_no_descriptor_or_name(tmp_path, monkeypatch, is_open_failing):
+    volume = disk.DiskVolume(tmp_path, is_durable=True)
+    if is_open_failing:
+        monkeypatch.setattr(disk, "open_direct", Mock(side_effect=OSError(errno.EMFILE, "Too many open files")))
+    with pytest.raises(DiskError, match="Too many") if is_open_failing else contextlib.nullcontext():
+        file = volume.create_temporary_file()
+        file.close()
+    assert not [item for item in psutil.Process().open_files() if item.path.startswith(str(tmp_path))]
+    assert not list((tmp_path / "tmp").iterdir())

@@ -87,6 +87,8 @@ class UncachedFile(DiskFile):
 
 
 class DiskTemporaryFile(DiskFile):
+    _direct_file: io.FileIO | None = None
+
     def __init__(self, volume: "DiskVolume") -> None:
         descriptor, path = tempfile.mkstemp(dir=volume.root / "tmp")
         super().__init__(io.FileIO(descriptor, "r+"))
@@ -94,14 +96,18 @@ class DiskTemporaryFile(DiskFile):
         self._volume = volume
         self._temporary_path: Path | None = Path(path)
         self._descriptor_path = f"/proc/self/fd/{descriptor}"  # Unlike `path`, it is valid during and after `publish`.
+        try:
+            self._direct_file = io.FileIO(path, "r+", opener=open_direct) if volume.is_durable else None
+        except OSError:
+            self.close()
+            raise
 
     @translate_os_errors()
     def write(self, offset: int, data: Chunk) -> None:
         written_bytes = 0
-        if self._volume.is_durable and isinstance(data, memoryview) and len(data) == BLOCK_BYTES:
+        if self._direct_file and isinstance(data, memoryview) and len(data) == BLOCK_BYTES:
             # The block must reach the disk anyway, and filling the page cache would cost more than the write.
-            with io.FileIO(self._descriptor_path, "r+", opener=open_direct) as file:
-                written_bytes = os.pwrite(file.fileno(), data, offset)
+            written_bytes = os.pwrite(self._direct_file.fileno(), data, offset)
         while written_bytes < len(data):
             written_bytes += os.pwrite(self._file.fileno(), memoryview(data)[written_bytes:], offset + written_bytes)
 
@@ -126,6 +132,8 @@ class DiskTemporaryFile(DiskFile):
             # R5: these bytes were never published, so no acknowledgement counted them.
             with contextlib.suppress(OSError):  # The next start deletes what remains.
                 self._temporary_path.unlink()
+        if self._direct_file:
+            self._direct_file.close()
         super().close()
 
 

@@ -6,8 +6,9 @@ from collections.abc import Callable
 from typing import Any
 
 from replayhub.errors import UnreachableError
+from replayhub.store.blocks import BLOCK_BYTES
 
-BATCH_BYTES = 1024 * 1024
+BATCH_BYTES = BLOCK_BYTES
 BATCH_SECONDS = 0.01
 
 
