@@ -58,7 +58,12 @@ took 0.6 to 0.8 s. Each row has 11 to 13 uploads.
 ## What went wrong
 
 - Pacing replaced the pauses, but it protects only the link. On loopback, where the event loop is the limit, a save behind
-  150 readers took 253 and 242 ms. Pauses are back for that case alone, and gave 124 and 144 ms in alternating runs.
+  150 readers took 253 and 242 ms. Pauses came back for that case alone, and gave 124 and 144 ms in alternating runs.
+  That case was detected by counting full loop iterations, which failed when uploads began during slow start. Now each
+  upload pauses congested downloads for its first 0.2 s. It is simpler, but three pairs show no clear gain: 129, 310 and
+  120 ms before, and 554, 135 and 110 ms after. The pause budget of 1 s covers about half of that benchmark's saves, which
+  may be why its median jumps. In the storm, the slowest 100 kB upload took 5.2 and 8.5 times its idle time, against 2.9
+  to 4.5 before, on other machines.
 - The first controller had one rate, which fell by up to 25% for each late probe and then accelerated. It oscillated
   between 130 and 1,600 MB/s. Now a slow estimate of the capacity is separate from the quick reaction to the queue.
 - It started at 100 MB/s. On a modelled link of 12 MB/s, it had not recovered from the overshoot after 12 s.
