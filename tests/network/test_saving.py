@@ -51,10 +51,7 @@ def test_upload_stops_waiting_for_a_silent_hub_once_another_returns(start_networ
         silent_hub.pause()
         wait_until(lambda: not any(link.is_up for link in hub.get_status().links))
         network.heal_links()
-        with pytest.raises(replayhub.UnavailableError, match="is silent"):
-            upload.result()
-
-    assert upload_segment(channel, segment) == "saved"
+        assert upload.result() == "saved"
 
 
 def test_outbox_survives_sigkill(start_network):
