@@ -43,8 +43,9 @@ same slow home for their second copy as the first attempt had, so a hedge now av
 **No gain is shown.** No run compared these changes with the old code on the same machines. With a slow disk, the slowest
 save took 6.0 s with 6 sites (3.1 s before, on other machines), and 5.0, 6.8 and 7.4 s in three runs with 40 (7.1 s before).
 
-**Open.** The traces show two causes. A slow disk accepts bytes in bursts, and a burst cancels the hedge as redundant,
+The traces show two causes. A slow disk accepts bytes in bursts, and a burst cancels the hedge as redundant,
 which cost 1.8 and 2.4 s. And a hedge waits for three times the usual duration, which is long on a loaded link.
+[Probes](upload-hedging.md) later removed both, and replaced demotion.
 
 ## Slow links
 
@@ -85,5 +86,6 @@ runs alternated. The 5 s queue was not repeated.
 | Before | 109, 100 | 97, 85 | 44, 89 |
 | After | **192**, 92, 92, 81 | 124, 171 (first two runs) | 69, 58, 58, 37 |
 
-**Open.** In the 192 s run the upload was given up as silent and restarted. Fewer pings may make that more likely, and
-they did not clearly reduce the connections here. A link's first upload, and a retry, still get the 450 s timeout.
+In the 192 s run the upload was given up as silent and restarted, which is [fixed](upload-hedging.md#slow-links).
+
+**Open.** Fewer pings did not clearly reduce the connections here. A link's first upload, and a retry, still get the 450 s timeout.

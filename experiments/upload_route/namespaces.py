@@ -6,7 +6,6 @@ The site reaches all hubs over one link between two bridges. Each pair of hubs h
 import ctypes
 import itertools
 import os
-import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -36,15 +35,14 @@ class Namespace:
 
     def limit_rate(self, device, megabits, queue_seconds):
         limits = f"rate {megabits:.1f}mbit burst {max(16, megabits):.0f}kb latency {queue_seconds}s"
-        self.run_commands(f"tc qdisc replace dev {device} root tbf {limits}")
+        # pfifo empties the queue, which a packet larger than the new burst size would block forever.
+        self.run_commands(*(f"tc qdisc replace dev {device} root {qdisc}" for qdisc in ("pfifo", f"tbf {limits}")))
 
 
 class Topology:
     def __init__(self, hub_count, site_megabits, hub_megabits, queue_seconds):
         if len(Path("/proc/net/route").read_text().splitlines()) > 1 or os.getuid():
-            raise SystemExit(
-                f"Run this under 'unshare --map-root-user --net', not on {socket.gethostname()}'s network."
-            )
+            raise SystemExit("This changes its network namespace. Run it as root under 'unshare --net'.")
         self.site = site = Namespace(0, is_new=False)
         self.hubs = [Namespace(index + 1) for index in range(hub_count)]
         self._queue_seconds = queue_seconds
