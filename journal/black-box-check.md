@@ -161,9 +161,9 @@ history was not kept, so neither cause below is proven for it:
 This time the two sites took 3.8 and 14.6 s, and then 1.6 and 3.7 s. The slowest needed 5 s to give up its silent hub,
 and emptied its outbox of four segments 10 s after the cut; its agents published again only after 11 s.
 
-**Open: saves are slow after a heal.** For 14 s after the 70 s partition, saves took up to 12 s instead of about 1 s,
-without any error. Hubs were moving replicas to their homes, and transfers between hubs are not paced. That is the
-probable cause; no experiment has confirmed it.
+**Saves were slow after a heal.** For 14 s after the 70 s partition, saves took up to 12 s instead of about 1 s,
+without any error. Hubs were moving replicas to their homes, and transfers between hubs were not paced. An
+experiment on one machine reproduced the slowdown, and [moves now yield](repair.md#moves-yield-to-uploads).
 
 **`concurrent_prune` stalled with `--storage-cap`** (seed 1). It needs a save during a partition, but repair can
 fill both sides' caps first, and R10 then refuses uploads. The same command passes at 3cfbc25, probably because small

@@ -40,3 +40,34 @@ A trace of one save showed two hubs surveying each other every 15 ms. A holder t
 reported that to the other, whose row was being checked. The report rescheduled the row, so the check could not settle
 it, but still reported it back. No test noticed, because both copies existed. Now a row is reported only once it is
 stored as settled.
+
+## Moves yield to uploads
+
+**Problem.** With three hubs, a third of all saves land on a hub that is not a home. Each move then costs a transfer, a
+durable write and two vouches that read the file, while the next saves are running. After a long partition, a hub ran
+eight moves at a time, and saves took 8 to 19 s.
+
+**Options.**
+
+1. The holder requests fewer moves while it receives uploads. It cannot see when a move ends, or how busy the home is.
+2. A second priority for the home's rows. A lost copy would wait behind a backlog of moves, or need another index.
+3. The home keeps moves in a queue in memory, without rows. Holders repeat their requests anyway.
+
+**Choice: 3**, by reasoning. A home starts a move once it has had no upload for 0.25 s, and at 20 MB/s otherwise. That is
+five times the rate of moves at 3,000 saves an hour. A holder lets a move wait only if it has just seen two copies, and
+has space for 512 more such segments under its cap.
+
+| | Moves at once | Moves yield |
+|---|---|---|
+| Slowest of 8 saves while a returned hub obtains about 30 segments, s | 4.4, 3.4, 4.2 | 2.0, 1.9, 2.0 |
+
+A save alone takes 0.66 s there. The gain of having no moves at all bounds the gain on loopback: one save went from 122
+to 113 ms, and eight writers from 469 to 583 MB/s in one run.
+
+```sh
+unshare --map-root-user --net python -m experiments.write_path.heal
+# For the first column, set PYTHONPATH=.:experiments/variants REPLAYHUB_VARIANT=experiments.write_path.urgent_moves.
+```
+
+**Wrong guess.** A move seemed to write its segment twice, because it passes through the cache. The disk's counters show
+one write: 64 saves and 26 moves wrote 153 times 40 MB. The cached file is deleted before its writeback.

@@ -71,9 +71,9 @@ writers from 228 to 400 MB/s.
 On an idle 32-core machine, `O_DIRECT` by itself gains less: `publish` took 213, 133 and 158 ms, against 230, 148 and 172
 with buffered writes from the same blocks.
 
-**What is left.** One TLS stream costs its receiving thread about 60 ms for 40 MB: 26 in `recvfrom`, 16 in Granian and its
+**What was left.** One TLS stream cost its receiving thread about 60 ms for 40 MB: 26 in `recvfrom`, 16 in Granian and its
 cipher, and the rest in copies and page faults. Only several streams for one segment could go below that, which no
-1 Gbit/s link would show. The commits after the last byte add 15 to 20 ms.
+1 Gbit/s link would show. The commits after the last byte added 15 to 20 ms.
 
 **Choice.** Direct writes from reused blocks for replicas and the outbox. Caches stay buffered: they need no sync, and
 their readers want the pages. The price is one disk read when a new replica is first served. The loser runs with:
@@ -81,3 +81,48 @@ their readers want the pages. The price is one disk read when a new replica is f
 ```sh
 PYTHONPATH=.:experiments/variants REPLAYHUB_VARIANT=experiments.write_path.buffered python -m benchmarks.rounds.idle
 ```
+
+## Fewer hand-offs of the GIL
+
+**Problem.** A PUT took 122 ms, but only 48 ms when the hub discarded the body. For each save, the first hub's threads
+were scheduled 1,100 times and took 2,900 page faults. Wake-ups and context switches were a fifth of its CPU time.
+
+**Tried.** All variants ran side by side without moves, and took turns with ten PUTs. Each column is another machine, and
+gives the median milliseconds before and after one change. Turns of one variant differed by about 10 ms on 32 cores, and
+by 50 ms on 8.
+
+| Change | 32 cores, 4 turns | 32 cores, 5 turns | 8 cores, 7 turns | Kept |
+|---|---|---|---|---|
+| Larger `malloc` thresholds, which leave 50 page faults | 122, 112 | | 134, 121 | Yes |
+| Batches of the request body of 2 MiB, not 1 | 115, 104 | | 121, 108 | Yes |
+| One `O_DIRECT` descriptor for a file, not for each block | 115, 104 | | 108, 104 | Yes |
+| Those three together | | | 134, 104 | |
+| Two or four pending reads in Granian | 112, 115 | 97, 104 | 101, 100 | No |
+| No second task for each chunk that pyreqwest sends | | 104, 104 | 104, 101 | No |
+| `ftruncate` or `fallocate` before the writes | 104, 107 | | | No |
+| A read buffer of 2 MiB in Granian | 107, 103 | | | No |
+| 20 blocks for a transfer and 96 in all, not 8 and 24 | | 104, 97 | | No |
+| Blocks of 4 MiB | | 104, 90 | | No |
+| `TCP_CORK` in the agent, timed with `publish` | | 132, 127 | 126, 140 | No |
+
+The first two changes raised a hub's peak memory with 32 concurrent uploads from 496 to 579 MB, in one run. Larger or more
+blocks would raise it again. Each hop also waits for a whole block, so by calculation 4 MiB adds 17 ms a hop at 1 Gbit/s.
+
+**Wrong guess.** Granian reads one chunk for each call from Python, so I expected its TLS thread to be waiting for the GIL.
+Pending reads did take a discarded body from 48 to 38 ms, together with the thresholds. A save gained nothing, because the
+forwarding is slower: pyreqwest asks the event loop for a chunk only after it has sent the last, and copies it under the GIL.
+
+## Three sites seemed slower than one
+
+**Problem.** Eight agents published 359 MB/s through one site, and 192 through three.
+
+**Cause.** The benchmark, not the sites. It ran both on one network, three sites last. In the other order, three sites got
+385 MB/s and one got 346. Plain direct writes show why: the virtual disk took the first 12 GB at 5.8 GB/s, the next 16 GB
+at about 0.4, and the rest at 2.7. After the files were deleted, it slowed at 12 GB again. The last phase began at about
+10 GB. Each throughput is now measured on a new store.
+
+Two real costs appeared in the same traces.
+
+- When that disk slowed under all hubs at once, hedges stored up to 42% more replicas than the saves needed.
+- A site forwards at most four publications from memory, and reads the others back from its outbox. With eight slots, eight
+  writers got 457 and 501 MB/s instead of 395 and 270. The limit stays, because eight uploads would share a slow link.
