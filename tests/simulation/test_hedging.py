@@ -255,3 +255,15 @@ def test_repair_does_not_duplicate_a_second_copy_in_progress():
         assert result.status == "saved"
 
     run_script(run_scenario)
+
+
+@run_simulated
+async def test_failed_hub_is_tried_again_while_the_only_other_one_is_silent():
+    site = UploadingSite()
+    del site.hubs[2:]
+    site.hubs[0].fault, site.hubs[1].fault = "full", "frozen"
+    upload = asyncio.create_task(site.time_upload())
+    await asyncio.sleep(8)
+    assert site.list_upload_counts() == [2, 1]
+    site.hubs[0].fault = None
+    await asyncio.wait_for(upload, 5)

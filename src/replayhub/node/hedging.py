@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from replayhub.concurrency import cancel_tasks
+from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import NotFoundError, ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.links import HubLink
 from replayhub.node.progress import CHECK_INTERVAL_SECONDS, SLOW_TRANSFER_SECONDS, ThroughputMonitor
@@ -63,18 +63,24 @@ async def upload_hedged(
     An overdue attempt may only be behind a saturated link, so the one that has sent the most is never abandoned.
     """
     attempts: dict[HubLink, UploadAttempt] = {}
-    tried_links: set[HubLink] = set()
+    start_times: dict[HubLink, float] = {}
+
+    def select_hub(*, may_retry: bool) -> HubLink | None:
+        links = [link for link in list_hubs() if link not in attempts]
+        untried = [link for link in links if link not in start_times]
+        retries = (link for link in links if may_retry and get_time() - start_times[link] > SLOW_TRANSFER_SECONDS)
+        return untried[0] if untried else next(retries, None)
 
     def select_hubs() -> Iterator[HubLink | None]:
         while True:
             sending_count = sum(attempt.silence_seconds < SLOW_TRANSFER_SECONDS for attempt in attempts.values())
             if sending_count < MAX_CONCURRENT_ATTEMPTS and all(attempt.is_overdue for attempt in attempts.values()):
-                yield next((link for link in list_hubs() if link not in tried_links), None)
+                yield select_hub(may_retry=bool(attempts) and not sending_count)  # Only silent hubs remain.
             else:
                 yield None
 
     async def send_segment(link: HubLink) -> None:
-        tried_links.add(link)
+        start_times[link] = get_time()
         request = msgspec.structs.replace(upload, slow_hub=next((overdue.name for overdue in attempts), None))
         with monitor.track_transfer(link, upload.size) as deadline:
             attempts[link] = UploadAttempt(link.channel, deadline, monitor)
@@ -82,6 +88,6 @@ async def upload_hedged(
                 await attempts[link].send_segment(request, read_chunks(0, upload.size), attempts.values())
             finally:
                 if attempts.pop(link).is_superseded:  # Its hub has not failed, and may be needed again.
-                    tried_links.remove(link)
+                    del start_times[link]
 
     await run_hedged(send_segment, select_hubs(), CHECK_INTERVAL_SECONDS)
