@@ -150,7 +150,8 @@ class Repairer:
         for replica in replicas:
             ranking, holders = placement.rank_hubs(replica.id), survey.holders[replica.id]
             plan = plan_repair(own_name, ranking, holders, replica.partner, availability)
-            if replica.id not in self._node.durable_files.incoming_ids:  # Otherwise its upload still sends a copy.
+            # A first upload sends its own second copy. A saved segment must not wait for a duplicate, which may stall.
+            if replica.id in listed or replica.id not in self._node.durable_files.incoming_ids:
                 for name in plan.acquirers:
                     acquisitions[name].append(replica)
             if plan.is_move and may_defer and replica.size >= MIN_DEFERRABLE_BYTES:
