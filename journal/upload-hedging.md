@@ -56,6 +56,11 @@ the same hub, which halved that copy's rate. This needs no fault, only a second 
   chunk. It must now keep its deadline for 1 s first.
 - **Keeping the wait for the reply.** When the second hub failed, the site hedged too, and never won. It now waits 0.65 s
   longer. In one run of 80 saves on varying links, that left 2 extra transfers instead of 4.
+- **Retrying a failed hub whenever the others are silent.** Each retry allowed the next, so an upload whose attempts all
+  timed out never failed. A hub that answered probes but not the upload allowed no retry. A retry now needs every attempt
+  to be stalled, and one of them to be its hub's first.
+- **Repair skips any segment that is arriving.** A stalled duplicate upload then left a saved segment with one copy.
+  Repair now skips only a segment that is not listed.
 
 ## Slow links
 

@@ -6,11 +6,13 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from replayhub.concurrency import RateLimiter, Signal, get_time
 from replayhub.errors import StorageFullError, UnavailableError, UnreachableError
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
+from replayhub.node.placement import Placement
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.replication import AcquireReplicas
@@ -267,3 +269,82 @@ async def test_failed_hub_is_tried_again_while_the_only_other_one_is_silent():
     assert site.list_upload_counts() == [2, 1]
     site.hubs[0].fault = None
     await asyncio.wait_for(upload, 5)
+
+
+@run_simulated
+async def test_failed_hub_is_tried_again_while_the_only_other_one_answers_probes_but_not_the_upload():
+    site = UploadingSite()
+    del site.hubs[2:]
+    await site.time_upload()
+    site.hubs[0].fault, site.hubs[1].reply_seconds = "full", 3600
+    set_later(1, site.hubs[0], fault=None)
+    await asyncio.wait_for(site.time_upload(), 10)
+
+
+@run_simulated
+async def test_failed_hub_is_not_tried_again_while_an_overdue_upload_progresses():
+    site = UploadingSite(buffered_chunk_count=1)
+    del site.hubs[2:]
+    await site.time_upload()
+    site.hubs[0].fault, site.hubs[1].fault = "full", "slow disk"
+    assert await site.time_upload() > 7
+    assert site.list_upload_counts() == [2, 1]
+
+
+@pytest.mark.parametrize("fault", [None, "frozen"])
+@run_simulated
+async def test_upload_fails_if_every_attempt_times_out(fault):
+    async def time_out_upload(_upload, _chunks):
+        await asyncio.sleep(30)
+        raise UnreachableError("Timeout.")
+
+    site = UploadingSite()
+    await site.time_upload()
+    for hub in site.hubs:
+        hub.fault, hub.put_segment = fault, time_out_upload
+    with pytest.raises(UnreachableError):
+        await asyncio.wait_for(site.time_upload(), 120)
+
+
+# A congested hub answers its probes, so only the progress deadline detects it.
+@pytest.mark.parametrize(("fault", "max_delay_seconds"), [("frozen", 1), ("slow disk", 1), ("congested", 2.5)])
+@run_simulated
+async def test_persistent_fault_is_bypassed_in_every_upload(fault, max_delay_seconds):
+    site = UploadingSite(buffered_chunk_count=2)
+    usual_seconds = await site.time_upload()
+    site.hubs[0].fault = fault
+    for _ in range(20):
+        assert await site.time_upload() < usual_seconds + max_delay_seconds
+
+
+@pytest.mark.parametrize("is_hedge", [False, True])
+def test_save_bypasses_a_best_peer_whose_disk_is_stalled(is_hedge):
+    async def run_scenario(world):
+        upload = world.create_upload(0)
+        ranking = Placement.from_settings(world.hubs[0].node.catalog.settings).rank_hubs(upload.id)
+        stalled_peer, other_peer, slow_hub, next_hub = (world.machines[name] for name in ranking)
+        stalled_peer.node.durable_files.incoming_runner._run_blocking = lambda _function: asyncio.Event().wait()
+        request = replace(upload, slow_hub=slow_hub.name if is_hedge else None)
+        async with asyncio.timeout(2):
+            await world.create_channel(next_hub, world.sites[0].name).put_segment(request, world.read_chunks(upload))
+        assert set(world.list_holders(upload.id)) == {next_hub, other_peer}
+
+    run_script(run_scenario, hub_count=4)
+
+
+def test_stalled_duplicate_upload_does_not_delay_the_repair_of_a_saved_segment():
+    async def stall_body():
+        await asyncio.Event().wait()
+        yield b""
+
+    async def run_scenario(world):
+        upload = world.create_upload(0)
+        await world.publish_segment(upload)
+        await asyncio.sleep(10)
+        survivor, lost_hub = world.list_holders(upload.id)
+        survivor.process.start_task(survivor.node.uploads.save_segment(upload, stall_body()))
+        lost_hub.crash()
+        await asyncio.sleep(20)
+        assert len(set(world.list_holders(upload.id)) - {lost_hub}) == 2
+
+    run_script(run_scenario, repair_delay_seconds=1)

@@ -64,8 +64,11 @@ async def upload_hedged(
     """
     attempts: dict[HubLink, UploadAttempt] = {}
     start_times: dict[HubLink, float] = {}
+    failed_links: set[HubLink] = set()
 
-    def select_hub(*, may_retry: bool) -> HubLink | None:
+    def select_hub() -> HubLink | None:
+        is_stalled = all(attempt.stall_seconds > SLOW_TRANSFER_SECONDS for attempt in attempts.values())
+        may_retry = is_stalled and not failed_links.issuperset(attempts)  # Only beside a first attempt, so retries end.
         links = [link for link in list_hubs() if link not in attempts]
         untried = [link for link in links if link not in start_times]
         retries = (link for link in links if may_retry and get_time() - start_times[link] > SLOW_TRANSFER_SECONDS)
@@ -75,7 +78,7 @@ async def upload_hedged(
         while True:
             sending_count = sum(attempt.silence_seconds < SLOW_TRANSFER_SECONDS for attempt in attempts.values())
             if sending_count < MAX_CONCURRENT_ATTEMPTS and all(attempt.is_overdue for attempt in attempts.values()):
-                yield select_hub(may_retry=bool(attempts) and not sending_count)  # Only silent hubs remain.
+                yield select_hub()
             else:
                 yield None
 
@@ -89,5 +92,7 @@ async def upload_hedged(
             finally:
                 if attempts.pop(link).is_superseded:  # Its hub has not failed, and may be needed again.
                     del start_times[link]
+                else:
+                    failed_links.add(link)
 
     await run_hedged(send_segment, select_hubs(), CHECK_INTERVAL_SECONDS)

@@ -37,7 +37,12 @@ class UploadAttempt:
         self._is_probe_refused = False
         self._max_silence_seconds = _compute_timeout(monitor, LINK_QUEUE_BYTES)
         self._last_expiry_time = -math.inf
-        self._contact_time = get_time()
+        self._contact_time = self._progress_time = get_time()
+
+    @property
+    def stall_seconds(self) -> float:
+        """The time since the connection accepted a chunk."""
+        return get_time() - self._progress_time
 
     @property
     def silence_seconds(self) -> float:
@@ -73,6 +78,7 @@ class UploadAttempt:
                 raise UnavailableError("The upload continues at a hub that has received more of it.")
             self._deadline.record_progress(len(chunk))
             yield chunk
+            self._progress_time = get_time()
             self._record_contact()
             if self._deadline.is_expired and self is not next(iter(attempts)):
                 self._monitor.record_sample(self._deadline)  # A hedge is slow too, so this node's link has slowed down.
