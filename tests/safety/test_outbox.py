@@ -3,6 +3,7 @@ import json
 import pytest
 
 from replayhub import NotFoundError
+from replayhub.cli.outbox import DISCARD_BATCH_SIZE
 from replayhub.site.outbox_listing import PAGE_ENTRY_COUNT
 from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.safety import ListOutbox, SetSchema
@@ -109,5 +110,19 @@ def test_listing_spans_pages(start_network):
     table, reasons = run_cli("outbox", "list", "--kit", network.get_agent_kit()).stdout.split("\n\n")
     assert sorted(line.split()[0] for line in table.splitlines()[1:]) == expected_ids
     assert "No hub can save it. hub-1: Cannot reach" in reasons
-    assert discard_entries(network, "--agent", "writer", expected_exit_code=1)["discarded_ids"] == expected_ids
+    result = discard_entries(network, "--agent", "writer", expected_exit_code=1)
+    assert result == {"discarded_ids": expected_ids, "needs_prune_ids": expected_ids}
     assert network.sites[0].get_status().outbox_bytes == 0
+
+
+def test_several_batches_of_unsent_entries_need_no_prune(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    site, agent, entry_count = network.sites[0], network.open_agent("writer"), DISCARD_BATCH_SIZE + 1
+    isolate_site(network)
+    expected_ids = sorted(agent.publish(create_forbidden_arrays(), "liver").segment_id for _ in range(entry_count))
+    network.hubs[0].channel.call(SetSchema("liver", COLUMNS))
+    network.heal_links()
+    wait_until(lambda: site.get_status().held_count == entry_count)
+    wait_until(lambda: all(link.is_up for link in site.get_status().links))
+    result = discard_entries(network, "--agent", "writer", expected_exit_code=0)
+    assert result == {"discarded_ids": expected_ids, "needs_prune_ids": []}

@@ -14,6 +14,7 @@ from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.download_rate import DownloadRateController
 from replayhub.store.chunks import READ_CHUNK_BYTES
 from replayhub.transport.chunk_scheduler import (
+    CONGESTED_DOWNLOAD_COUNT,
     CONTENTION_HOLD_SECONDS,
     INITIAL_BYTES_PER_SECOND,
     MAX_CREDIT_BYTES,
@@ -103,6 +104,14 @@ async def test_upload_pauses_congested_downloads_only_at_its_start_and_only_unti
     with hub.scheduler.prioritize_upload():
         assert await hub.measure_rate(0.05) == 0
     assert await hub.measure_rate(0.05) >= INITIAL_BYTES_PER_SECOND
+
+
+@run_simulated
+async def test_upload_does_not_pause_uncongested_downloads():
+    hub = ModelHub(download_count=CONGESTED_DOWNLOAD_COUNT - 1)
+    with hub.scheduler.prioritize_upload():
+        hub.start_downloads(map(str, range(20)))
+        assert await hub.measure_rate(UPLOAD_PAUSE_SECONDS) >= INITIAL_BYTES_PER_SECOND
 
 
 @run_simulated
