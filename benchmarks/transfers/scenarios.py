@@ -23,7 +23,7 @@ from benchmarks.transfers.table import Figures
 
 SAVE_COUNT = 15
 WRITER_COUNT = 8
-SAVES_PER_WRITER = 8
+SAVES_PER_WRITER = 8  # A burst. Hubs defer most moves of replicas to their homes until it ends, so those are untimed.
 SERVING_READER_COUNT = 32
 LOAD_SECONDS = 3.0
 SERVING_SECONDS = 15.0
