@@ -74,7 +74,8 @@ scale. One run of the same 73 rounds for each row, in the order of the first col
 | 8 | Yes | No | The same, and 2 prefetches | 1.68 / 5.4 | 5.3 |
 | 9 | After one download | Yes | The same, and 2 prefetches | 1.75 / 5.1 | 3.0 |
 
-**Choice.** Divert (`node/source_load.py`), and keep pacing.
+**Choice.** Divert (`node/source_load.py`), and keep pacing. At full load, the p99 of (b) then fell from 8.8 to 0.5 s.
+Those were other machines, whose busy hubs delivered 358 to 432 MB/s, so only the table above isolates the gain.
 
 **Wrong guesses.** Pacing was thought to cause the backlog. It costs up to a fifth of a busy hub's rate, but diverting gains
 more, and without pacing the median save was no better. Closing a connection after an upload was meant to discard a low
