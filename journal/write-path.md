@@ -119,7 +119,7 @@ forwarding is slower: pyreqwest asks the event loop for a chunk only after it ha
 **Cause.** The benchmark, not the sites. It ran both on one network, three sites last. In the other order, three sites got
 385 MB/s and one got 346. Plain direct writes show why: the virtual disk took the first 12 GB at 5.8 GB/s, the next 16 GB
 at about 0.4, and the rest at 2.7. After the files were deleted, it slowed at 12 GB again. The last phase began at about
-10 GB. Each throughput is now measured on a new store.
+10 GB. Each throughput is now measured on a new store, where three sites got 611 MB/s and one got 379.
 
 Two real costs appeared in the same traces.
 
