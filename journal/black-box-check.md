@@ -60,7 +60,25 @@ It added the tests in **bold**; all of them passed without a change to the produ
 | Canonical segments, stored formats and compression. | `segment/`, `formats/`, `transport/test_compression.py` |
 | Doctor, metrics, alerts and logs. | `monitoring/` |
 
-No test checks the value of `scrub_rate`, the exit of a stop that hangs for 30 s, the 10-minute idle timeout, the refusal
+A third pass covered what the manual gained between 163f88a and c3d90ab. Its tests are in **bold** too.
+
+| Claim | Test |
+|---|---|
+| `discard` exits with 0 only if two hubs store the discard, which then survives a restore. A full list forgets none. | `safety/test_restored_site.py`, `safety/test_outbox.py` |
+| A suspended site's discard needs a prune. Discards survive rebuilt hubs. | **`safety/test_discard_reports.py`** |
+| A restored site refuses an agent token that was replaced after the backup. | `safety/test_restored_site.py` |
+| Moves yield to uploads for a bounded time, but not near a cap or once a copy is lost. | `simulation/test_moves.py`; that they complete, **`docs/test_routing.py`** |
+| A backlog of downloads is diverted to the fastest hubs. | `simulation/test_source_load.py`, **`docs/test_routing.py`** (fails with diversion disabled) |
+| An upload is hedged if its hub is silent or reports a slow disk. | `simulation/test_hedging.py`; a hub that freezes midway, **`docs/test_routing.py`** |
+| A site has 8 downloads at a hub, and its first is always admitted. | **`docs/test_routing.py`**, `transport/test_admission.py` |
+| Uploads pause congested downloads for 0.2 s each, and a fifth of the time at most. | `transport/test_download_scheduling.py` |
+| A burst of connections pauses the listener. | `limits/test_connections.py` |
+| A pickled reader holds no token. | `security/test_pickled_reader.py` |
+| `export_transitions` refuses imported rows. | `adapters/test_stable_baselines3.py` |
+
+That pass found no test of the hub's total of 48 downloads, the 20 ms until a burst check, a discard at a recovering site,
+or that the move of a small segment or from a full disk does not wait. No test checks the value of
+`scrub_rate`, the exit of a stop that hangs for 30 s, the 10-minute idle timeout, the refusal
 of `HerReplayBuffer`, the systemd units, or XFS and Btrfs. Measured figures belong to the benchmarks. The docs omit that
 commands never use a proxy for 127.0.0.1 or localhost.
 
@@ -121,6 +139,42 @@ Five results needed a stronger test:
 - **R15** survived `site_crash`, which left a commit in the middle of a batch to chance. `agent_crash` forces one.
 - **R13** was caught only at the second and the fifth replacement. With 1.2 MB segments on the slow links, it is caught
   at the first.
+
+## Separate machines, at c3d90ab
+
+This run repeated the schedule of [the next section](#separate-machines), with the same seeds, but with half the cores for
+the sites (2) and the client machine (4). Its time ran out before the last three random schedules, so it had no one-way
+partition or 3 s disk limit, and fewer pauses and random power losses. The 94 faults took 22 minutes:
+
+| Fault | Count |
+|---|---|
+| Power loss triggered by "saved": one hub / every node / both reachable hubs | 24 / 12 / 12 |
+| Power loss at another time: one node / two hubs / every node | 10 / 6 / 1 |
+| Hub machine replaced by an empty one, after 122 s and 57 s without it | 2 |
+| Partitions of 3 to 4 s | 19 |
+| Partitions of 158 s and 71 s | 2 |
+| Pauses of 2 s | 4 |
+| Slow disks: one hub for 25 s, then every node for 20 s | 2 |
+
+The checker found no violation in 1,120 "saved" answers, 4,274 deliveries, 64 agent starts, 233 prune requests, 20,854
+listings and 378 replica scans. `verify` passed after each replacement and at the end. Heartbeats confirm all 65 power
+losses; 55 came within 0.5 s of a "saved", and ten hit exactly its two holders within 1 s. No node logged an error.
+[The manual](../docs/testing.md#the-black-box-test) has the times of the first saves around the long partitions. For 20 s
+after each heal, the two timing agents' saves took at most 4.1 s, against 12 s before moves yielded.
+
+**Observation O3, saves stalled during repair.** In the longer partition, no segment left either outbox for 33 s, and no
+agent saw a "saved" for 52 s. The two reachable hubs lost power at 0, 21 and 40 s of that interval, and were back within
+4 s each time. The first guess, full disks as in the earlier run, was wrong: they held 112 to 151 replicas in those 33 s,
+and still saved with 170. `repair_delay`, 30 s here, had just expired, and 80 of the 108 files that they gained in the 52 s
+were not uploads. The restoration of second copies does not yield to uploads, which is the probable cause; no experiment
+has isolated it. No promise bounds the time of a save.
+
+**Observation O4, unexplained.** Five other saves of the timing agents took 63 to 65 s, in periods in which sites lost
+power. The similar times suggest a client's timeout on a connection that was never closed.
+
+**Observation O5, a late report.** On one machine, a rebuilt hub received an idle site's report, which holds its discards
+and replaced tokens, within 1 s in seven of eight rebuilds, and after 59 s in the eighth. A site does not retry a failed
+report, and can miss a short restart; its next report is then due after 60 s. The manual now states that minute.
 
 ## Separate machines
 
