@@ -63,7 +63,8 @@ took 0.6 to 0.8 s. Each row has 11 to 13 uploads.
   upload pauses congested downloads for its first 0.2 s. It is simpler, but three pairs show no clear gain: 129, 310 and
   120 ms before, and 554, 135 and 110 ms after. The pause budget of 1 s covers about half of that benchmark's saves, which
   may be why its median jumps. In the storm, the slowest 100 kB upload took 5.2 and 8.5 times its idle time, against 2.9
-  to 4.5 before, on other machines.
+  to 4.5 before, on other machines. Three alternating pairs of the one-machine storm with 1 MB segments did show a gain: behind
+  direct clients, the 40 MB upload's p99 fell from 4.4-5.8 to 1.1-1.4 times idle.
 - The first controller had one rate, which fell by up to 25% for each late probe and then accelerated. It oscillated
   between 130 and 1,600 MB/s. Now a slow estimate of the capacity is separate from the quick reaction to the queue.
 - It started at 100 MB/s. On a modelled link of 12 MB/s, it had not recovered from the overshoot after 12 s.

@@ -52,3 +52,10 @@ Neither is explained, since those two heaps were not inspected. A leak for each 
 and agent-1 run the same code with as much load or more. The untested guess is that allocators retain the peak of a
 burst: hub-2 rose when it gained two threads, and the other agents' memory steps both ways by up to 9 MB.
 The tolerances were not changed.
+
+## A failure at c3d90ab
+
+One-hour runs at `5e72141` and `d2967c3` had passed, with hubs ending at 261 to 273 MB, although one hub gained 20 MB and
+one site 40 MB in the last 30 minutes. At `c3d90ab` the hubs ended at 328 and 353 MB, and one hub and one site exceeded the
+allowed growth. Both had started two or three more threads. The suspect is the larger `malloc` thresholds, with which
+each thread's arena keeps up to 16 MB of free memory.
