@@ -59,3 +59,7 @@ One-hour runs at `5e72141` and `d2967c3` had passed, with hubs ending at 261 to 
 one site 40 MB in the last 30 minutes. At `c3d90ab` the hubs ended at 328 and 353 MB, and one hub and one site exceeded the
 allowed growth. Both had started two or three more threads. The suspect is the larger `malloc` thresholds, with which
 each thread's arena keeps up to 16 MB of free memory.
+
+Three 9-minute runs side by side point the same way, but are too short to show flatness. The hubs ended at 269 and 280 MB
+unchanged, at 221 and 235 MB without the thresholds, and at 202 and 210 MB with `MALLOC_ARENA_MAX=2`. In each, a site
+still grew by 12 to 20 MB. Their final checks were void: they shared one `--output`, and so read each other's saves.
