@@ -22,7 +22,7 @@ class SourceLoad:
     @contextlib.contextmanager
     def track_download(self, link: HubLink, size: int) -> Iterator[ProgressDeadline]:
         """Yield the download's deadline. An abandoned download is a sample too, since it shows a slow or silent hub."""
-        start_time, is_large = get_time(), size >= MIN_SAMPLE_BYTES
+        is_large = size >= MIN_SAMPLE_BYTES
         with self._throughput.track_transfer(link, size) as deadline:
             self._active_counts[link.name] += is_large
             try:
@@ -30,7 +30,7 @@ class SourceLoad:
             finally:
                 if is_large:
                     self._active_counts[link.name] -= 1
-                    seconds_per_byte = (get_time() - start_time) / max(1, deadline.transferred_bytes)
+                    seconds_per_byte = (get_time() - deadline.start_time) / max(1, deadline.transferred_bytes)
                     self._samples[link.name] = get_time(), seconds_per_byte
 
     def select_source(self, best: HubLink, alternatives: Sequence[HubLink]) -> HubLink:

@@ -1,6 +1,6 @@
 """Remembers the agent tokens that were replaced, so that a restored backup cannot make one valid again."""
 
-from replayhub.catalog.database import Database, Transaction
+from replayhub.catalog.database import Database
 from replayhub.transport.messages.replication import MAX_REVOKED_TOKEN_COUNT
 
 
@@ -17,9 +17,6 @@ class AgentTokens:
             await self._database.set_value("agent_token", token_hash)
 
     async def revoke_hashes(self, token_hashes: list[str]) -> None:
-        def save_hashes(transaction: Transaction) -> None:
-            transaction.set_value("revoked_agent_tokens", self.revoked_hashes)
-
         if token_hashes:
             self.revoked_hashes = list(dict.fromkeys(self.revoked_hashes + token_hashes))[-MAX_REVOKED_TOKEN_COUNT:]
-            await self._database.write(save_hashes)
+            await self._database.set_value("revoked_agent_tokens", self.revoked_hashes)
