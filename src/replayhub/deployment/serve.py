@@ -28,12 +28,14 @@ from replayhub.deployment import renewal
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, NodeIdentity, SiteConfig
 from replayhub.deployment.hub_client import HubDialer, create_hub_client
 from replayhub.deployment.known_hubs import record_next_change
+from replayhub.deployment.malloc import configure_malloc
 from replayhub.errors import ConfigurationError, InvalidRequestError
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.monitoring.metrics import NodeMetrics
 from replayhub.names import parse_address
 from replayhub.node.environment import Environment
 from replayhub.site.site import Site, SiteOptions
+from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
 from replayhub.transport.application import Application
@@ -43,7 +45,6 @@ logger = logging.getLogger(__name__)
 
 DELETION_CHECK_INTERVAL_SECONDS = 1.0
 DISK_THREAD_COUNT = 64
-MALLOC_THRESHOLD_BYTES = 8 * 1024 * 1024
 MAX_HUB_TLS_THREAD_COUNT = 8
 EXIT_TIMEOUT_SECONDS = 30.0
 SITE_TLS_THREAD_COUNT = 2
@@ -56,6 +57,7 @@ def serve_hub(
     config_path: Path, *, listen: str | None = None, rebuild: bool = False, allow_shrink: bool = False
 ) -> None:
     """Run a hub until SIGINT or SIGTERM."""
+    configure_malloc()
     config, directory, identity = _load_node(config_path, HubConfig)
     overrides = _drop_unset(
         storage_cap=config.storage_cap and int(config.storage_cap),
@@ -77,6 +79,7 @@ def serve_hub(
 
 def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = False) -> None:
     """Run a site node until SIGINT or SIGTERM."""
+    configure_malloc()
     config, directory, identity = _load_node(config_path, SiteConfig)
     hubs = [setting for setting in identity.settings if isinstance(setting, HubMember)]
     overrides = _drop_unset(
@@ -133,8 +136,6 @@ class _NodeProcess:
     def run(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-        # After it frees a mapping this large, glibc reuses freed chunks instead of unmapping them. See mallopt(3).
-        bytes(MALLOC_THRESHOLD_BYTES)
         tls_paths = self._directory.certificate_path, self._directory.key_path
         with (
             contextlib.closing(self._data),
@@ -174,6 +175,7 @@ class _NodeProcess:
                         node.start_task(application.connections.enforce_limits(endpoint.port))
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         node.start_task(repeat_forever(renewer.check_credentials, renewal.CHECK_INTERVAL_SECONDS))
+                        node.start_task(unmap_free_blocks())
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await self._wait_for_stop_or_deletion(stop_requested)
             except* DatabaseDamagedError as group:

@@ -14,6 +14,7 @@ from replayhub.store.volume import Chunk, TemporaryFile
 
 BLOCK_BYTES = 2 * 1024 * 1024  # One huge page.
 SHARED_BLOCK_COUNT = 24
+UNMAP_INTERVAL_SECONDS = 5.0
 
 _free_mappings: deque[mmap.mmap] = deque(maxlen=SHARED_BLOCK_COUNT)
 
@@ -32,6 +33,14 @@ def allocate_block() -> memoryview:
     owner = (ctypes.c_ubyte * BLOCK_BYTES).from_buffer(mapping)
     weakref.finalize(owner, _free_mappings.append, mapping).atexit = False
     return memoryview(owner).cast("B")
+
+
+async def unmap_free_blocks() -> None:
+    """Shrink the pool gradually, so that a process does not keep the memory of its largest burst."""
+    while True:
+        await asyncio.sleep(UNMAP_INTERVAL_SECONDS)
+        with contextlib.suppress(IndexError):
+            _free_mappings.popleft()
 
 
 def slice_block(block: memoryview, offset: int, length: int) -> Chunk:
