@@ -9,9 +9,9 @@ from replayhub.client.connection import Deadline, NodeConnection
 from replayhub.client.segments import Segment, read_segment
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError
 from replayhub.names import validate_segment_id
-from replayhub.transport.blocking import INACTIVITY_TIMEOUT_SECONDS
 from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, LocateSegment, SampleSegments
+from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS
 
 
 class Reader:

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import socket
 import ssl
 import urllib.parse
 import urllib.request
@@ -28,9 +29,17 @@ from replayhub.transport.messages.base import (
 )
 from replayhub.transport.proxy_url import normalize_proxy_url
 from replayhub.transport.responses import decode_error, decode_response
+from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS
 
-INACTIVITY_TIMEOUT_SECONDS = 30.0
 DOWNLOAD_CHUNK_BYTES = 1024 * 1024
+
+_SOCKET_OPTIONS = (
+    (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
+    (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_INTERVAL_SECONDS),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS),
+    (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, int(INACTIVITY_TIMEOUT_SECONDS / KEEPALIVE_INTERVAL_SECONDS)),
+)
 
 
 class _TlsSocket(ssl.SSLSocket):
@@ -50,11 +59,12 @@ def _get_pool(_process_id: int, ca_certificate: str, proxy_url: str | None) -> u
     except (ssl.SSLError, TypeError) as error:
         raise ConfigurationError("The kit's ca_certificate is not a PEM certificate. Copy the kit again.") from error
     context.sslsocket_class = _TlsSocket
+    options: dict[str, Any] = {"maxsize": 32, "ssl_context": context, "socket_options": _SOCKET_OPTIONS}
     if proxy_url is None:
-        return urllib3.PoolManager(num_pools=64, maxsize=32, ssl_context=context)
+        return urllib3.PoolManager(num_pools=64, **options)
     credentials = urllib3.util.parse_url(proxy_url).auth
     headers = urllib3.make_headers(proxy_basic_auth=credentials and urllib.parse.unquote(credentials))
-    return urllib3.ProxyManager(proxy_url, num_pools=64, maxsize=32, proxy_headers=headers, ssl_context=context)
+    return urllib3.ProxyManager(proxy_url, num_pools=64, proxy_headers=headers, **options)
 
 
 @dataclass(frozen=True)

@@ -31,11 +31,15 @@ from replayhub.transport.messages.base import (
 )
 from replayhub.transport.proxy_url import normalize_proxy_url
 from replayhub.transport.responses import decode_error, decode_response
-from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
+from replayhub.transport.service import (
+    DEFAULT_CALL_TIMEOUT_SECONDS,
+    INACTIVITY_TIMEOUT_SECONDS,
+    KEEPALIVE_INTERVAL_SECONDS,
+    Download,
+)
 
 CONNECT_TIMEOUT = timedelta(seconds=10)
 IDLE_CONNECTION_TIMEOUT = timedelta(seconds=180)  # Below the server's, and below that of common firewalls.
-INACTIVITY_TIMEOUT_SECONDS = 30.0
 MAX_BUFFERED_BYTES = 20 * 1024 * 1024  # The send buffer of deploy/sysctl/, and the chunks that pyreqwest reads ahead.
 MIN_UPLOAD_BYTES_PER_SECOND = 50e3  # Assumed for a first upload, and for the retry after a timeout.
 MAX_SLOWDOWN_FACTOR = 4  # As many uploads of a site may share the link.
@@ -89,6 +93,8 @@ def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
         .follow_redirects(False)
         .connect_timeout(CONNECT_TIMEOUT)
         .tcp_user_timeout(timedelta(seconds=INACTIVITY_TIMEOUT_SECONDS))  # Detects a dead link while buffers drain.
+        .tcp_keepalive(timedelta(seconds=KEEPALIVE_INTERVAL_SECONDS))
+        .tcp_keepalive_interval(timedelta(seconds=KEEPALIVE_INTERVAL_SECONDS))
         .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
         .default_headers({"accept": MSGPACK_TYPE, "accept-encoding": "identity"})
         .build()

@@ -25,9 +25,9 @@ from replayhub.transport.messages.base import (
     ErrorResponse,
 )
 from replayhub.transport.request_limits import MAX_MESSAGE_BYTES, check_message_size
+from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS
 
 METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-INACTIVITY_TIMEOUT_SECONDS = 30.0
 LINGER_SECONDS = 2.0
 
 Headers = list[tuple[str, str]]

@@ -11,6 +11,9 @@ from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 
 DEFAULT_CALL_TIMEOUT_SECONDS = 10.0
+INACTIVITY_TIMEOUT_SECONDS = 30.0
+# A host that loses power closes no connection. After its reboot, it answers the next TCP keepalive with a reset.
+KEEPALIVE_INTERVAL_SECONDS = 2
 
 
 class Principal(NamedTuple):
