@@ -77,7 +77,7 @@ class Hub(Node):
         self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
-        self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.author)
+        self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.author, self.moves)
         self.scrubber = Scrubber(
             environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
         )

@@ -62,8 +62,8 @@ class MoveQueue:
     async def _yield_to_uploads(self, segment: Upload) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(segment.size / MIN_MOVE_BYTES_PER_SECOND):
-                while self._has_recent_upload() and self._is_needed(segment):
+                while self.has_recent_upload() and self._is_needed(segment):
                     await asyncio.sleep(IDLE_SECONDS)
 
-    def _has_recent_upload(self) -> bool:
+    def has_recent_upload(self) -> bool:
         return self._upload_count > 0 or get_time() - self._last_upload_time < IDLE_SECONDS

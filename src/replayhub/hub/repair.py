@@ -5,9 +5,10 @@ import contextlib
 from collections import defaultdict
 from collections.abc import Sequence
 
-from replayhub.concurrency import gather_all, map_concurrently
+from replayhub.concurrency import Signal, gather_all, map_concurrently
 from replayhub.errors import ReplayHubError, SegmentPrunedError
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.moves import IDLE_SECONDS, MoveQueue
 from replayhub.hub.repair_plan import HubAvailability, plan_repair
 from replayhub.hub.replica_index import UNCHECKED_PARTNER, Replica, ReplicaState, split_by_size
 from replayhub.hub.replicas import ReplicaStore
@@ -17,6 +18,7 @@ from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.placement import COPY_COUNT
 from replayhub.store.small_segments import MAX_SMALL_SEGMENT_BYTES
+from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.replication import (
     MAX_SMALL_REPLICA_COUNT,
     AcquireReplicas,
@@ -27,6 +29,7 @@ from replayhub.transport.messages.replication import (
 CHECK_BATCH_SIZE = 512
 ACQUISITION_BATCH_SIZE = 64
 ACQUISITION_CONCURRENCY = 8
+ACQUISITION_CONCURRENCY_DURING_UPLOADS = 2
 MIN_DEFERRABLE_BYTES = MAX_SMALL_SEGMENT_BYTES + 1  # Smaller replicas move at once, in batches.
 TOPOLOGY_INTERVAL_SECONDS = 0.5
 CHECK_INTERVAL_SECONDS = 0.3  # A check calls every peer, however few replicas it covers.
@@ -35,7 +38,13 @@ UPLOAD_COMPLETION_ATTEMPT = 5  # About seven seconds, by which an upload that is
 
 class Repairer:
     def __init__(
-        self, node: Node, replicas: ReplicaStore, surveyor: Surveyor, topology: Topology, author: RecordAuthor
+        self,
+        node: Node,
+        replicas: ReplicaStore,
+        surveyor: Surveyor,
+        topology: Topology,
+        author: RecordAuthor,
+        moves: MoveQueue,
     ) -> None:
         self._node = node
         self._replicas = replicas
@@ -43,6 +52,9 @@ class Repairer:
         self._surveyor = surveyor
         self._topology = topology
         self._author = author
+        self._moves = moves
+        self._acquisition_count = 0
+        self._acquisition_ended = Signal()
 
     async def check_held_replicas(self) -> None:
         """Take one step for a batch of due replicas. A sweep runs only between batches, so it misses none of them."""
@@ -76,7 +88,7 @@ class Repairer:
         acquired_ids = await self._acquire_small_replicas(due)
         replicas = [replica for replica in due if replica.id not in acquired_ids][:ACQUISITION_BATCH_SIZE]
         uploads = [replica.get_upload() for replica in replicas]
-        outcomes = await map_concurrently(self._replicas.try_acquisition, uploads, ACQUISITION_CONCURRENCY)
+        outcomes = await map_concurrently(self._try_acquisition, uploads, ACQUISITION_CONCURRENCY)
         failed = [replica for replica, is_acquired in zip(replicas, outcomes, strict=True) if not is_acquired]
         if not failed:
             return
@@ -88,6 +100,17 @@ class Repairer:
             [item for item in failed_ids if len(survey.holders[item]) >= COPY_COUNT or item not in listed]
         )
         await self._index.record_attempts(settled=[], unsettled=failed)
+
+    async def _try_acquisition(self, replica: Upload) -> bool:
+        """R18: TCP shares a link by connection, so repair uses fewer of them while this hub receives uploads."""
+        while self._acquisition_count >= ACQUISITION_CONCURRENCY_DURING_UPLOADS and self._moves.has_recent_upload():
+            await self._acquisition_ended.wait(IDLE_SECONDS)
+        self._acquisition_count += 1
+        try:
+            return await self._replicas.try_acquisition(replica)
+        finally:
+            self._acquisition_count -= 1
+            self._acquisition_ended.notify()
 
     async def _acquire_small_replicas(self, replicas: list[Replica]) -> set[str]:
         """Obtain the small ones of `replicas` in batches, each from its best source only. Return the acquired IDs."""

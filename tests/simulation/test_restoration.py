@@ -1,0 +1,41 @@
+"""R18: the restoration of second copies shares a hub's link with uploads."""
+
+import asyncio
+
+import pytest
+
+from replayhub.hub import repair
+from replayhub.hub.replicas import ReplicaStore
+from tests.harness.scripted_world import run_script
+
+
+@pytest.mark.parametrize(("has_upload", "expected_concurrency"), [(False, 8), (True, 2)])
+def test_restoration_completes_with_fewer_transfers_during_an_upload(monkeypatch, has_upload, expected_concurrency):
+    active_stores, concurrencies, acquire_replica = [], [], ReplicaStore.acquire_replica
+
+    async def acquire_slowly(store, replica):
+        active_stores.append(store)
+        concurrencies.append(active_stores.count(store))
+        try:
+            await asyncio.sleep(1)
+            await acquire_replica(store, replica)
+        finally:
+            active_stores.remove(store)
+
+    async def stall_body():
+        await asyncio.Event().wait()
+        yield b""
+
+    async def lose_hub(world):
+        segment_ids = await world.save_segments(60)
+        await world.wait_until(lambda: all(len(world.list_holders(item)) == 2 for item in segment_ids))
+        monkeypatch.setattr(ReplicaStore, "acquire_replica", acquire_slowly)
+        lost_hub, *survivors = world.hubs
+        for hub in survivors if has_upload else []:
+            hub.process.start_task(hub.node.uploads.store_second_copy(world.create_upload(60), stall_body()))
+        lost_hub.crash()
+        await world.wait_until(lambda: all(set(survivors) <= set(world.list_holders(item)) for item in segment_ids))
+
+    monkeypatch.setattr(repair, "MAX_SMALL_SEGMENT_BYTES", 0)
+    run_script(lose_hub, repair_delay_seconds=1)
+    assert max(concurrencies) == expected_concurrency
