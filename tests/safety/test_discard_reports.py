@@ -45,6 +45,5 @@ def test_discard_survives_rebuilt_hubs_and_a_restore(start_network, is_site_runn
 
 
 def list_reported_discards(network, hub):
-    network.open_agent("reader")  # A new session triggers a report. An idle site may send none for 60 s.
     report = network.create_site_channel(network.sites[0], hub).call(GetSiteReport())
     return report.discards if report else []

@@ -30,20 +30,27 @@ class Reporter:
         self._get_status = get_status
         self._last_time = -math.inf
         self._last_commit_count = 0
-        self._last_participants: object = None
+        self._last_urgent_state: object = None
+        self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
 
     async def report_if_due(self) -> None:
         node = self._node
-        links = node.links.list_reachable()
-        # A new session may have loaded a smaller cursor, and a hub that returns may have lost its report.
-        participants = [cursor.session and cursor.session.id for cursor in self._cursors.by_agent.values()], links
+        if not node.is_ready:
+            return
+        # A new agent session may have loaded a smaller cursor, and a replaced token must outlast a restore.
+        agent_sessions = [cursor.session and cursor.session.id for cursor in self._cursors.by_agent.values()]
+        urgent_state = agent_sessions, self._tokens.revoked_hashes
         is_busy = node.database.commit_count != self._last_commit_count
         is_due = get_time() - self._last_time >= (BUSY_INTERVAL_SECONDS if is_busy else IDLE_INTERVAL_SECONDS)
-        if not node.is_ready or not (is_due or participants != self._last_participants):
-            return
-        self._last_time, self._last_commit_count = get_time(), node.database.commit_count
-        self._last_participants = participants
-        await self._send_report(links)
+        if is_due or urgent_state != self._last_urgent_state:
+            self._last_time, self._last_commit_count = get_time(), node.database.commit_count
+            self._last_urgent_state = urgent_state
+            self._informed_sessions.clear()
+        # A link has a new session once its hub has restarted, which it may have done with an empty disk.
+        links = node.links.list_reachable()
+        sessions = {link: link.session for link in links if link.session not in self._informed_sessions}
+        if sessions:
+            self._informed_sessions.update(sessions[link] for link in await self._send_report(list(sessions)))
 
     async def sync_reports(self) -> list[SiteReport]:
         """Send a report now, and return those that hubs store afterwards. A hub keeps one of a higher version."""
