@@ -12,8 +12,12 @@ import apsw
 import tomli_w
 
 from replayhub.client.listing import iterate_segments
+from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.local_network import LocalNode
+from replayhub.deployment.reissue import reissue_agent_kit
+from replayhub.errors import AuthenticationError
 from replayhub.transport.messages.status import GetStatus, ListSegments
+from tests.harness.waiting import wait_until
 
 CLOCK_SKEW_DIRECTORY = Path(__file__).with_name("clock_skew")
 
@@ -62,6 +66,18 @@ class Node(LocalNode):
         inherited_path = (os.environ | self.environment).get("PYTHONPATH")
         python_path = os.pathsep.join(filter(None, [str(CLOCK_SKEW_DIRECTORY), inherited_path]))
         self.environment |= {"PYTHONPATH": python_path, "CLOCK_OFFSET_SECONDS": str(offset_seconds)}
+
+    def reissue_agent_kit(self):
+        """Replace the agents' token once this site is running, and wait until it accepts the new one."""
+        wait_until(self.get_status)
+        reissue_agent_kit(NodeDirectory(self.directory), None)
+        self.channel = self.create_channel()
+
+        def try_token():
+            with contextlib.suppress(AuthenticationError):
+                return self.get_status()
+
+        wait_until(try_token)
 
     def wipe_data(self):
         """Kill the node and delete its state. Its next start needs `--rebuild`."""

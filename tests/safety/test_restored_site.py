@@ -5,11 +5,11 @@ import shutil
 import pytest
 
 from replayhub.deployment.config import NodeDirectory
-from replayhub.errors import AuthenticationError, ConfigurationError
+from replayhub.errors import AuthenticationError, ConfigurationError, UnavailableError
 from replayhub.site.outbox import OutboxEntry
 from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.safety import DiscardOutbox, SetSchema
-from tests.harness import create_arrays, publish_saved, run_cli, wait_until
+from tests.harness import create_arrays, create_segment, publish_saved, run_cli, upload_segment, wait_until
 from tests.harness.scripted_world import run_script
 from tests.safety.test_outbox import discard_entries, isolate_site
 from tests.safety.test_schemas import COLUMNS, create_forbidden_arrays
@@ -88,6 +88,27 @@ def test_restore_does_not_reactivate_a_reissued_agent_kit(start_network):
     run_cli("kit", "reissue", "--yes", "--kit", directory.agent_kit_path)
     wait_until(lambda: get_authentication_error(network) is None)
     network.open_agent("writer").publish(create_arrays(), "liver").wait()
+
+
+def test_recovering_site_accepts_writes_only_with_a_new_token(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    site, segment = network.sites[0], create_segment()
+    isolate_site(network)
+    queued_id = network.open_agent("writer").publish(create_arrays(), "liver").segment_id
+    site.stop()
+    site.restore_data(shutil.copytree(site.data_path, network.directory / "backup"))
+    site.start()
+    wait_until(lambda: site.get_status().state == "recovering")
+
+    with pytest.raises(UnavailableError, match="kit reissue"):
+        upload_segment(site.channel, segment)
+    with pytest.raises(UnavailableError, match="kit reissue"):
+        site.channel.call(DiscardOutbox([queued_id]))
+    assert site.get_status().outbox_count == 1
+
+    site.reissue_agent_kit()
+    assert upload_segment(site.channel, segment) == "queued"
+    assert site.channel.call(DiscardOutbox([queued_id])).discarded_ids == [queued_id]
 
 
 def get_authentication_error(network):

@@ -96,6 +96,7 @@ def test_rebuilt_site_holds_what_it_queued_before_it_knew_the_schema(start_netwo
     site.wipe_data()
     network.partition_nodes([site])
     site.start("--rebuild")
+    site.reissue_agent_kit()
     forbidden = encode_segment(create_forbidden_arrays(), "liver")
     wait_until(lambda: upload_segment(site.channel, forbidden) == "queued")
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -69,9 +68,7 @@ class CredentialRenewer:
     async def _load_reissued_tokens(self) -> None:
         self._dialer.token = self._directory.load_token()
         if isinstance(self._node, Site):
-            token_hash = self._directory.load_agent_token_hash()
-            self._node.options = dataclasses.replace(self._node.options, agent_token_hash=token_hash)
-            await self._node.agent_tokens.record_current(token_hash)
+            await self._node.agent_tokens.record_current(self._directory.load_agent_token_hash())
 
     async def _renew_certificate(self) -> None:
         path = self._directory.certificate_path

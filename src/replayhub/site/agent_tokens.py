@@ -1,16 +1,42 @@
-"""Remembers the agent tokens that were replaced, so that a restored backup cannot make one valid again."""
+"""Authenticates agents. Replaced tokens are remembered, so that a restored backup cannot make one valid again."""
 
-from replayhub.catalog.database import Database
+import hmac
+
+from replayhub.errors import AuthenticationError, UnavailableError
+from replayhub.node.base import Node
 from replayhub.transport.messages.replication import MAX_REVOKED_TOKEN_COUNT
+from replayhub.transport.service import Principal
+from replayhub.transport.tokens import hash_token
 
 
 class AgentTokens:
-    def __init__(self, database: Database) -> None:
-        self._database = database
-        self.revoked_hashes = database.get_value("revoked_agent_tokens", list[str]) or []
+    def __init__(self, node: Node, token_hash: str) -> None:
+        self.revoked_hashes = node.database.get_value("revoked_agent_tokens", list[str]) or []
+        self._node = node
+        self._database = node.database
+        self._current_hash = self._initial_hash = token_hash
+
+    def authenticate(self, token: str) -> Principal:
+        name = self._node.name
+        if not hmac.compare_digest(hash_token(token), self._current_hash):
+            raise AuthenticationError(f"{name} does not know the token. Use the agent.toml of this site.")
+        if self._current_hash in self.revoked_hashes:
+            raise AuthenticationError(
+                f"{name} was restored with a token that had been replaced. Run 'replayhub kit reissue' there."
+            )
+        return Principal("agent", name)
+
+    def check_write_access(self) -> None:
+        """Until its recovery ends, a site cannot know whether the token that it started with had been replaced."""
+        if self._node.disk.is_recovering and self._current_hash == self._initial_hash:
+            raise UnavailableError(
+                f"{self._node.name} {self._node.get_not_ready_reason()}. "
+                "To publish or discard before then, run 'replayhub kit reissue' there while it is running."
+            )
 
     async def record_current(self, token_hash: str) -> None:
         """Revoke the token that was current before, if it was another one."""
+        self._current_hash = token_hash
         previous_hash = self._database.get_value("agent_token", str)
         if previous_hash != token_hash:
             await self.revoke_hashes([previous_hash] if previous_hash else [])

@@ -9,8 +9,7 @@ from replayhub.site.egress import Egress
 from replayhub.site.outbox import Outbox
 from replayhub.site.reporter import DISCARDS_KEY, Reporter
 from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard
-from replayhub.transport.messages.safety import DiscardOutbox, DiscardResult
-from replayhub.transport.service import Principal
+from replayhub.transport.messages.safety import DiscardResult
 
 ID_PREFIX_LENGTH = 16
 
@@ -22,8 +21,8 @@ class Discarder:
         self._egress = egress
         self._reporter = reporter
 
-    async def handle_discard(self, _principal: Principal, request: DiscardOutbox) -> DiscardResult:
-        queued_ids, nonce = sorted(self._outbox.entries.keys() & request.ids), self._node.environment.create_nonce()
+    async def discard_segments(self, segment_ids: list[str]) -> DiscardResult:
+        queued_ids, nonce = sorted(self._outbox.entries.keys() & segment_ids), self._node.environment.create_nonce()
         await self._record_discards([Discard(segment_id[:ID_PREFIX_LENGTH], nonce) for segment_id in queued_ids])
         discarded_ids = await self._egress.discard_entries(queued_ids)
         reports = await self._reporter.sync_reports() if discarded_ids else []
@@ -32,8 +31,8 @@ class Discarder:
         # (R16), so it repeats a discard that two hubs store. Any other discard is final only after a prune.
         mirrored_ids = {item for item in discarded_ids if counts[item[:ID_PREFIX_LENGTH]] >= COPY_COUNT}
         recalled_ids = mirrored_ids - self._egress.find_exposed(discarded_ids)
-        pruned_ids = self._node.catalog.look_up(request.ids).prunes.keys()
-        return DiscardResult(discarded_ids, sorted(set(request.ids) - recalled_ids - pruned_ids))
+        pruned_ids = self._node.catalog.look_up(segment_ids).prunes.keys()
+        return DiscardResult(discarded_ids, sorted(set(segment_ids) - recalled_ids - pruned_ids))
 
     def list_discards(self) -> list[Discard]:
         return self._node.database.get_value(DISCARDS_KEY, list[Discard]) or []

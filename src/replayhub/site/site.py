@@ -1,7 +1,6 @@
 """Assembles a site node from its parts, and states what agents may call."""
 
 import contextlib
-import hmac
 from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -9,7 +8,6 @@ from typing import Any
 from replayhub.catalog.records import Add
 from replayhub.catalog.settings import HubMember, Role
 from replayhub.concurrency import RateLimiter, repeat_forever
-from replayhub.errors import AuthenticationError
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
@@ -37,7 +35,6 @@ from replayhub.transport.messages.base import Request, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
-from replayhub.transport.tokens import hash_token
 
 AGENTS: tuple[Role, ...] = ("agent",)
 RECENT_SEGMENT_SECONDS = 120.0  # Until then, every hub probably has a segment in its cache, for its own sites.
@@ -48,7 +45,7 @@ class SiteOptions:
     name: str
     network_id: str
     initial_hubs: Sequence[HubMember]  # Later members are discovered through the catalog.
-    agent_token_hash: str
+    agent_token_hash: str  # At the start. `AgentTokens` has the current one.
     preferred_hub: str | None = None
     cache_bytes: int = 50 * 10**9
     outbox_bytes: int = 50 * 10**9
@@ -62,7 +59,7 @@ class Site(Node):
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
         self.outbox = Outbox(self, options.outbox_bytes)
-        self.agent_tokens = AgentTokens(self.database)
+        self.agent_tokens = AgentTokens(self, options.agent_token_hash)
         self.egress = Egress(self, self.outbox)
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.cursors = CursorStore(self.database)
@@ -99,7 +96,7 @@ class Site(Node):
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
             safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
             safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
-            safety.DiscardOutbox: Route(AGENTS, self.discarder.handle_discard, needs_readiness=False),
+            safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
             reader.SampleSegments: Route(AGENTS, reader_requests.handle_sample),
@@ -129,13 +126,7 @@ class Site(Node):
         ]
 
     def authenticate(self, token: str) -> Principal:
-        if not hmac.compare_digest(hash_token(token), self.options.agent_token_hash):
-            raise AuthenticationError(f"{self.name} does not know the token. Use the agent.toml of this site.")
-        if self.options.agent_token_hash in self.agent_tokens.revoked_hashes:
-            raise AuthenticationError(
-                f"{self.name} was restored with a token that had been replaced. Run 'replayhub kit reissue' there."
-            )
-        return Principal("agent", self.name)
+        return self.agent_tokens.authenticate(token)
 
     def get_not_ready_reason(self) -> str | None:
         if self.disk.is_recovering:
@@ -162,6 +153,7 @@ class Site(Node):
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
+        self.agent_tokens.check_write_access()
         async with (
             self.publish_pool.admit(upload.agent),
             contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
@@ -177,6 +169,10 @@ class Site(Node):
 
     async def verify_durable_file(self, segment_id: str) -> None:
         await self.outbox.quarantine_if_damaged(segment_id)
+
+    async def _handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
+        self.agent_tokens.check_write_access()
+        return await self.discarder.discard_segments(request.ids)
 
     async def _handle_list_schemas(self, _principal: Principal, _request: safety.ListSchemas) -> safety.SchemaList:
         return safety.SchemaList.from_settings(self.catalog.settings)
