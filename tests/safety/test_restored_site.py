@@ -111,6 +111,20 @@ def test_recovering_site_accepts_writes_only_with_a_new_token(start_network):
     assert site.channel.call(DiscardOutbox([queued_id])).discarded_ids == [queued_id]
 
 
+def test_running_agent_publishes_with_its_token_after_recovery(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    site, agent = network.sites[0], network.open_agent("writer")
+    site.wipe_data()
+    network.partition_nodes([site])
+    site.start("--rebuild")
+    wait_until(lambda: site.get_status().state == "recovering")
+    with pytest.raises(UnavailableError, match="kit reissue"):
+        upload_segment(site.channel, create_segment())
+
+    network.heal_links()
+    publish_saved(agent)
+
+
 def get_authentication_error(network):
     try:
         network.open_agent("learner")
