@@ -1,7 +1,9 @@
 """What a site's operator has withdrawn stays withdrawn when the site is restored from an earlier backup."""
 
+import json
 import shutil
 
+import numpy as np
 import pytest
 
 from replayhub.deployment.config import NodeDirectory
@@ -10,6 +12,7 @@ from replayhub.site.outbox import OutboxEntry
 from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.safety import DiscardOutbox, SetSchema
 from tests.harness import create_arrays, create_segment, publish_saved, run_cli, upload_segment, wait_until
+from tests.harness.https import send_request
 from tests.harness.scripted_world import run_script
 from tests.safety.test_outbox import discard_entries, isolate_site
 from tests.safety.test_schemas import COLUMNS, create_forbidden_arrays
@@ -123,6 +126,35 @@ def test_running_agent_publishes_with_its_token_after_recovery(start_network):
 
     network.heal_links()
     publish_saved(agent)
+
+
+def test_publish_command_prints_what_a_recovering_site_queued(start_network, tmp_path):
+    network = start_network(2, 1, use_proxy=True)
+    site, path = network.sites[0], tmp_path / "segment.npz"
+    site.wipe_data()
+    network.partition_nodes([site])
+    site.start("--rebuild")
+    site.reissue_agent_kit()
+    np.savez(path, **create_arrays())
+    options = "--task=liver", "--agent=writer", "--timeout=1s", "--json", "--kit", network.get_agent_kit()
+    result = json.loads(run_cli("publish", path, *options, expected_exit_code=1).stdout)
+    assert result["status"] == "queued"
+    assert site.find_segment_files(result["id"])
+
+
+def test_token_that_is_replaced_during_a_request_discards_nothing(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    site, segment_id = network.sites[0], publish_held(network)
+    body = json.dumps({"ids": [segment_id]}).encode()
+
+    def generate_body():
+        yield body[:1]
+        site.reissue_agent_kit()
+        yield body[1:]
+
+    headers = {"content-length": len(body), "content-type": "application/json"}
+    assert send_request(site.channel, "POST", "/v1/discard-outbox", generate_body(), headers).status == 401
+    assert site.find_segment_files(segment_id)
 
 
 def get_authentication_error(network):

@@ -9,7 +9,7 @@ import click
 from replayhub.cli.options import agent_option, create_name_type, create_timeout_option, json_option, kit_option
 from replayhub.cli.output import Progress, escape_text, print_result
 from replayhub.client.connection import NodeConnection
-from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
+from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.units import format_count
 
 if TYPE_CHECKING:
@@ -44,10 +44,14 @@ def command(
                 progress.show_message(f"Saved {index:,} of {len(receipts):,} segments")
                 with contextlib.suppress(SegmentPrunedError):
                     receipt.wait(timeout_seconds)
+    receipt_statuses = dict.fromkeys(receipts, "queued")
+    with contextlib.suppress(UnavailableError):  # The site has acknowledged that much, even if it is down now.
+        for path, receipt in receipts.items():
+            receipt_statuses[path] = receipt.status
     statuses = []
     for path in files:
         segment_id, status = (
-            (receipts[path].segment_id, receipts[path].status) if path in receipts else (None, "invalid")
+            (receipts[path].segment_id, receipt_statuses[path]) if path in receipts else (None, "invalid")
         )
         file_name = click.format_filename(path)
         text = f"{segment_id or '-'}  {status}  {escape_text(file_name)}"

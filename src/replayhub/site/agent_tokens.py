@@ -31,7 +31,8 @@ class AgentTokens:
         if self._node.disk.is_recovering and self._current_hash == self._initial_hash:
             raise UnavailableError(
                 f"{self._node.name} {self._node.get_not_ready_reason()}. "
-                "To publish or discard before then, run 'replayhub kit reissue' there while it is running."
+                "Until then it accepts publications and discards only after 'replayhub kit reissue', "
+                "which invalidates the kits of running agents."
             )
 
     async def record_current(self, token_hash: str) -> None:

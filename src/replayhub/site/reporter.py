@@ -17,6 +17,7 @@ DISCARDS_KEY = "discards"
 CHECK_INTERVAL_SECONDS = 0.5
 BUSY_INTERVAL_SECONDS = 5.0
 IDLE_INTERVAL_SECONDS = 60.0
+RETRY_INTERVAL_SECONDS = 2.0
 SYNC_TIMEOUT_SECONDS = 5.0  # For each of two calls, within the default timeout of `outbox discard`.
 
 
@@ -29,6 +30,7 @@ class Reporter:
         self._tokens = tokens
         self._get_status = get_status
         self._last_time = -math.inf
+        self._retry_time = -math.inf
         self._last_commit_count = 0
         self._last_urgent_state: object = None
         self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
@@ -46,11 +48,14 @@ class Reporter:
             self._last_time, self._last_commit_count = get_time(), node.database.commit_count
             self._last_urgent_state = urgent_state
             self._informed_sessions.clear()
+        elif get_time() < self._retry_time:
+            return
         # A link has a new session once its hub has restarted, which it may have done with an empty disk.
         links = node.links.list_reachable()
         sessions = {link: link.session for link in links if link.session not in self._informed_sessions}
         if sessions:
             self._informed_sessions.update(sessions[link] for link in await self._send_report(list(sessions)))
+            self._retry_time = get_time() + RETRY_INTERVAL_SECONDS
 
     async def sync_reports(self) -> list[SiteReport]:
         """Send a report now, and return those that hubs store afterwards. A hub keeps one of a higher version."""

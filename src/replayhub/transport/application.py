@@ -135,6 +135,7 @@ class Application:
             principal.require_role(*self._service.routes[request_type].roles)  # Before the body is read.
             with self._limiter.admit_message(principal.name, exchange.get_max_message_size()):
                 request = await exchange.read_message(request_type)
+                self._service.authenticate(exchange.get_token())  # It may have been revoked while the body arrived.
                 response = await self._service.handle_request(principal, request)
                 if principal.role == "site":  # It may have been suspended while its poll was open.
                     self._service.authenticate(exchange.get_token())
