@@ -1,4 +1,4 @@
-"""`outbox discard` at a recovering site deletes the files, and reports that the segments need a prune."""
+"""`outbox discard` at a recovering site needs a reissued kit, and then reports that the segments need a prune."""
 
 from tests.harness import create_arrays, create_segment, publish_saved, upload_segment, wait_until
 from tests.safety.test_outbox import discard_entries, isolate_site
@@ -15,11 +15,14 @@ def test_discard_at_a_recovering_site_needs_a_prune_although_it_reaches_two_hubs
     network.partition_nodes([site], network.hubs[2:])  # The recovery needs three hubs.
     site.start()
     wait_until(lambda: sorted(site.get_status().waiting_for) == ["hub-3", "hub-4"])
+
+    result = discard_entries(network, restored_id, "--timeout", "1s", expected_exit_code=1)
+    assert result["discarded_ids"] == []
+    assert site.find_segment_files(restored_id)
+
     site.reissue_agent_kit()
     assert upload_segment(site.channel, new_segment) == "queued"  # Unlike `restored_id`, it cannot have reached a hub.
-
     result = discard_entries(network, "--all", expected_exit_code=1)
-
     expected_ids = sorted([restored_id, new_segment.id])
     assert result == {"discarded_ids": expected_ids, "needs_prune_ids": expected_ids}
     assert not any(site.find_segment_files(segment_id) for segment_id in expected_ids)
