@@ -7,6 +7,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import os
 import socket
 import time
 from pathlib import Path
@@ -28,6 +29,14 @@ def receive_peer_names(endpoint):
     return sorted(names)
 
 
+def list_replica_ids(volume_path):
+    """Avoids `Path.glob`, which takes three times as long, and under emulation most of the interval."""
+    with contextlib.suppress(FileNotFoundError):
+        shards = [name for name in os.listdir(volume_path) if len(name) == 2]  # noqa: PTH208
+        return [name for shard in shards for name in os.listdir(f"{volume_path}/{shard}")]  # noqa: PTH208
+    return []
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="The node's directory, which has the node's name.")
@@ -45,7 +54,7 @@ def main():
             "sequence": sequence,
             "install_time": install_time,
             "peers": receive_peer_names(endpoint),
-            "ids": [path.name for path in options.directory.glob("data/segments/??/*")],
+            "ids": list_replica_ids(f"{options.directory}/data/segments"),
         }
         datagrams = {options.collector: json.dumps(heartbeat)} | dict.fromkeys(options.peers, name)
         for address, text in datagrams.items():
