@@ -6,6 +6,7 @@ was written from the promises, the docs and the client code, without reading the
     python -m tests.faults --seed 1 --duration 120 [--storage-cap] [--scenario NAME]
     python -m tests.faults.mutant_table [--control]
     python -m tests.faults.remote DIRECTORY HISTORY --collector HOST:PORT    # Load only, for nodes on other machines.
+    unshare --net python -m tests.faults.virtual_machines OUTPUT --kernel VMLINUZ    # See --help.
 
 ## The promises and their checks
 
@@ -76,11 +77,23 @@ A third pass covered what the manual gained between 163f88a and c3d90ab. Its tes
 | A pickled reader holds no token. | `security/test_pickled_reader.py` |
 | `export_transitions` refuses imported rows. | `adapters/test_stable_baselines3.py` |
 
-That pass found no test of the hub's total of 48 downloads, the 20 ms until a burst check, a discard at a recovering site,
-or that the move of a small segment or from a full disk does not wait. No test checks the value of
-`scrub_rate`, the exit of a stop that hangs for 30 s, the 10-minute idle timeout, the refusal
-of `HerReplayBuffer`, the systemd units, or XFS and Btrfs. Measured figures belong to the benchmarks. The docs omit that
-commands never use a proxy for 127.0.0.1 or localhost.
+A fourth pass covered the manual up to 5ade9a6. Its first four rows are the claims that the third found untested.
+
+| Claim | Test |
+|---|---|
+| A hub admits 48 downloads in total. | `limits/test_hub_downloads.py` |
+| A burst of connections is checked after 20 ms, and a small excess by the periodic scan. | `limits/test_burst_check.py` |
+| A recovering site refuses `discard`. After a reissue, its discard needs a prune. | `safety/test_recovering_discard.py` |
+| The move of a small segment, or from a full hub, does not wait. | `simulation/test_immediate_moves.py` |
+| A recovering site refuses publications until its kit is reissued. A running agent continues after the recovery. | `safety/test_restored_site.py` |
+| A rebuilt hub gets a running site's discards within seconds. | `simulation/test_site_reports.py`, `safety/test_discard_reports.py` |
+| A hub restores eight copies at a time, or two during uploads. | `simulation/test_restoration.py` |
+| Keepalives reveal a rebooted host before a call's timeout. | `transport/test_keepalive.py` |
+| The dashboard uses each site's newest report. | `monitoring/test_dashboard.py` |
+
+No test checks the value of `scrub_rate`, the exit of a stop that hangs for 30 s, the 10-minute idle timeout,
+the close after 30 s of unanswered keepalives, the refusal of `HerReplayBuffer`, the systemd units, or XFS and Btrfs.
+Measured figures belong to the benchmarks. The docs omit that commands never use a proxy for 127.0.0.1 or localhost.
 
 **Changed tests.** Of the changes to existing tests since 6710ca4, two were less strict. The learning test now
 trains four rounds instead of two against the same limit, which rounding used to decide. The rewrite of the download
@@ -140,6 +153,78 @@ Five results needed a stronger test:
 - **R13** was caught only at the second and the fifth replacement. With 1.2 MB segments on the slow links, it is caught
   at the first.
 
+## Virtual machines, at 5ade9a6
+
+One run of `tests.faults.virtual_machines` with seed 1 repeated [the whole schedule](#separate-machines), in 47 minutes.
+Each node had a guest with 2 emulated cores, 1 GiB, Linux 6.1 and its own ext4 disk, under QEMU 10.0.2 on one 8-core host.
+KVM hung on that host. The clients ran natively.
+
+| Fault | Count |
+|---|---|
+| Power loss triggered by "saved": one hub / every node / both reachable hubs | 23 / 12 / 2 |
+| The same after 18 s without a new save: one hub / both reachable hubs | 1 / 10 |
+| Power loss at another time: one node / two hubs / every node | 77 / 6 / 1 |
+| Hub disk replaced by an empty one, after 45 s without the hub | 2 |
+| Partitions of 2 to 4 s, 10 of them one-way | 36 |
+| Partitions of 332 s and 70 s | 2 |
+| Pauses of 1 to 2 s | 34 |
+| Slow disks: nine times for 3 s, one hub for 25 s, and every node for 20 s | 11 |
+
+Through these 217 faults, the checker found no violation in 2,493 "saved" answers, 9,210 deliveries, 437 agent starts, 574
+prune requests and 28,511 listings. No node logged an error, and no power loss began a recovery. Of the 132 power losses,
+71 came within 0.5 s of a "saved", and five hit exactly its holders within 1 s. After the long partitions, every node
+listed every saved segment within 6.0 s and 4.3 s. `verify` passed after each replacement and at the end.
+
+**Controls.** Before the run, a guest overwrote two files, synced one, and read both back. After a power loss, only the
+synced write remained. With one hub's heartbeats left out, `check_two_copies` fails on the history's first 75 s. In 98% of 93,000
+samples, a guest's clock was within 22 ms of the host's. It lagged by over 0.3 s, as it does after a boot or a pause, never
+for two samples in a row.
+
+**Differences from the runs on separate machines.**
+
+| | There | Here |
+|---|---|---|
+| Segments | 40 MB | 1 MB, with caches and outboxes in proportion. **No transfer spans several 2 MiB blocks.** |
+| Hub disks | 8 GiB, about 200 segments | 400 MiB, about 260 segments |
+| Next fault | About 1 s after the last | The same, but three in four first wait for `/readyz`, as does every trigger |
+| Restart of every node | At once | Hubs first, then sites |
+| Order of faults | Drawn by seed | The earlier counts, shuffled anew |
+| Power loss | Processes killed, unsynced writes dropped | SIGKILL of QEMU. Writes that reached the virtual disk survive without a flush. |
+| Boot | None | From a memory snapshot, taken after the imports and before the disk is mounted |
+| Pause | Processes stop, and the kernel answers | The whole guest stops, with its monotonic clock |
+| Heartbeats | Every 0.1 s | Every 0.16 s at the median, and 0.36 s at p99 |
+
+**Save times.** The guests saturated the host's CPU, so these describe emulation. The timing agents' saves took 6.4 s at the
+median, 47 s at p99 and 86 s at most; a learner saw one after 92 s. The five slowest timed saves came in the longer
+partition, while both reachable hubs lost power every 25 s. After each heal, the first new saves took 13 to 21 s.
+
+- **O3 did not recur in its earlier form,** but 1 MB segments test it weakly. After the replacements, repair left no gap
+  between saves above 5 s. In the longer partition, each gap of 15 to 23 s contained a power loss of both hubs. One gap of
+  54 s had another cause: both disks were full, and the hubs said so.
+- **O4 did not recur.** After each of 38 power losses of a site, its timing agent had a "saved" within 8 to 41 s.
+- **O1 recurred 56 times.** In 44 cases no heartbeat had ever shown the file. In 11 the hub had deleted it while two
+  others held it, and one segment was being pruned.
+
+**Observation O6, reconnection overloads a slow node.** A node pings each silent hub every 0.4 s, without waiting for
+earlier pings. An emulated TLS handshake costs about 35 ms, and in rehearsals with half a core for each guest, links stayed
+down for 10 to over 70 s without a network fault. The pings are the probable cause. Hubs therefore boot before sites here.
+
+**Observation O7, a slow failover.** When its preferred hub was cut off, one site saved nothing for 30 s, although it
+logged that hub as down after 3 s. The probable cause is that an upload tolerates silence for as long as 12 MB takes at the
+fastest recent rate, which is twelve uploads of 1 MB. No experiment has isolated it.
+
+**Observation O8, unexplained.** After the second replacement, `verify` needed several attempts and over five minutes to
+pass under load, although heartbeats showed two copies of every segment within seconds. The failed attempts' output was not
+kept; the command now prints it. A seven-minute run to explain this was void, because a soak test shared the host and the
+audits timed out. It was aborted. Its truncated history fails `check_two_copies` only in two scans after one hub's last
+heartbeat, which count that hub as empty.
+
+**Rehearsals.** Five were stopped before their final check, because the host was too busy for a useful load, and a sixth
+passed with four faults. In two, nodes died with SIGSEGV, and all seven recorded stacks ended in BLAKE3. That is an emulator
+bug: hashing a buffer that ends at an unmapped page crashes without replayhub on QEMU 10.0.2, but not natively, on QEMU 7.2,
+or without AVX2. The guests now lack AVX2. QEMU 7.2 needed 314 ms to encrypt 5 MB, against 45 ms. Explaining these
+observations took some reading of the node code; the checker and the load did not change.
+
 ## Separate machines, at c3d90ab
 
 This run repeated the schedule of [the next section](#separate-machines), with the same seeds, but with half the cores for
@@ -174,7 +259,7 @@ power. The similar times suggest a client's timeout on a connection that was nev
 
 **Observation O5, a late report.** On one machine, a rebuilt hub received an idle site's report, which holds its discards
 and replaced tokens, within 1 s in seven of eight rebuilds, and after 59 s in the eighth. A site does not retry a failed
-report, and can miss a short restart; its next report is then due after 60 s. The manual now states that minute.
+report, and can miss a short restart; its next report is then due after 60 s. Fixed in f1c8acd.
 
 ## Separate machines
 

@@ -2,8 +2,9 @@
 
     unshare --net python -m tests.faults.virtual_machines OUTPUT --kernel /boot/vmlinuz-VERSION-cloud-amd64
 
-It needs root, 9 GB of memory, and Debian's qemu-system-x86, linux-image-cloud-amd64, busybox-static, kmod, e2fsprogs
-and iproute2. The guests run a copy of the replayhub package that this interpreter imports. The clients run on the host.
+It needs root, 8 idle cores, 9 GB of memory and an hour. Install Debian's qemu-system-x86, linux-image-cloud-amd64,
+busybox-static, kmod, e2fsprogs and iproute2.
+The guests run a copy of the replayhub package that this interpreter imports. The clients run on the host.
 Use QEMU 10: version 7.2 emulates AES several times more slowly.
 SIGUSR1 skips the remaining faults, and checks the history so far.
 """

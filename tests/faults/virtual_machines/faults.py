@@ -113,6 +113,7 @@ class Faults:
         time.sleep(10)
         for _ in range(VERIFY_ATTEMPT_COUNT):
             result = run_cli("verify", "--kit", self._admin_kit_path, expected_exit_code=None)
+            print(time.strftime("%X"), "verify", result.stdout, sep="\n", flush=True)
             if result.returncode == 0:
                 self._append_event("verified", time.time())
                 return
