@@ -23,3 +23,16 @@ once, although hubs never vote. The options below were compared by counterexampl
   did not know its expiry. A test with shifted clocks found it.
 - `mincore` seemed to tell any agent whether mapped pages were still the verified ones. For a file that the caller
   neither owns nor may write, Linux reports every page as cached. Agents of another user therefore hash what they map.
+
+## The agents' token during a recovery
+
+A site that is restored from a backup learns of replaced tokens only at the end of its recovery. Until then, a leaked token
+could publish and discard.
+
+| Option | Outcome |
+|---|---|
+| Accept writes, and undo them if the token proves to be replaced | Rejected: a discard cannot be undone. |
+| Refuse only if the restored catalog records that token | Rejected: it misses credentials that are restored without their data directory. |
+| Refuse writes during every recovery, unless the token was reissued since the process started | Chosen. A recovering site that is cut off now queues nothing for its running agents. |
+
+A review found the remaining path: a request was authenticated only before its body arrived.

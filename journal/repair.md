@@ -71,3 +71,25 @@ unshare --map-root-user --net python -m experiments.write_path.heal
 
 **Wrong guess.** A move seemed to write its segment twice, because it passes through the cache. The disk's counters show
 one write: 64 saves and 26 moves wrote 153 times 40 MB. The cached file is deleted before its writeback.
+
+## Restoration during uploads
+
+**Problem.** In a [fault run](black-box-check.md) (O3), no save finished for 33 s while two hubs restored second copies,
+eight at a time in each direction. TCP shares a link by connection.
+
+A delay like that of moves was rejected without a trial: these segments have one copy. Instead, a hub starts at most two
+acquisitions while it receives uploads. The runs alternated on a 1 Gbit/s loopback link of a busy machine, with four to six saves each:
+
+| | Always eight | Two during uploads |
+|---|---|---|
+| Slowest save, s | 9.6, 11.2, 6.5 | 5.3, 5.1, 5.5 |
+| Median save, s | 4.2, 3.7, 4.5 | 5.0, 4.1, 3.5 |
+| Until every segment has two copies, s | 24.7, 24.6, 25.7 | 26.4, 27.2, 26.6 |
+
+```sh
+unshare --map-root-user --net python -m experiments.write_path.restoration
+# For the first column, set PYTHONPATH=.:experiments/variants REPLAYHUB_VARIANT=experiments.write_path.unlimited_restoration.
+```
+
+The median did not improve, probably because acquisitions that start between two saves continue. The experiment does not
+reproduce a stall of 33 s, so it does not prove that restoration was the only cause.

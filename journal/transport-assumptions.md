@@ -48,6 +48,13 @@ those that the limiter closed before their first answer. All succeeded within tw
 A soft limit of 1,024 has no effect, because a node raises it. Sites behind one address do not share a quota: the
 limiter tells connections apart by port, and clients by token.
 
+## A host that loses power
+
+It closes no connection, and a client that awaits a response sends nothing, so no reset arrives after the reboot. urllib3
+sets no TCP keepalive, which left an agent waiting for its whole 60 s timeout ([O4](black-box-check.md)). Both clients now
+probe after 2 s. A shorter response timeout was rejected: it would also end calls to a node that is only slow.
+`TCP_REPAIR` reproduces the fault on loopback.
+
 ## Left as it is
 
 - pyreqwest returns nothing until its buffer of 512 KiB is full (`response/internal/body_reader.rs`). So a download
