@@ -63,3 +63,32 @@ each thread's arena keeps up to 16 MB of free memory.
 Three 9-minute runs side by side point the same way, but are too short to show flatness. The hubs ended at 269 and 280 MB
 unchanged, at 221 and 235 MB without the thresholds, and at 202 and 210 MB with `MALLOC_ARENA_MAX=2`. In each, a site
 still grew by 12 to 20 MB. Their final checks were void: they shared one `--output`, and so read each other's saves.
+
+## One arena
+
+`mallinfo2` confirmed the suspect. After three minutes of the soak, a hub had 10 MB of live `malloc` memory in each of these:
+
+| Variant | glibc's arenas, MiB | Private memory, MiB |
+|---|---|---|
+| `malloc_trim` every 5 s | 78 | 240 |
+| `M_ARENA_MAX` of 1, set after the HTTP client had started its threads, and so without effect | 90 | 243 |
+| **The same, set before them** | 24 | 201 |
+
+The pool of blocks also kept its peak of up to 48 MiB, so it now unmaps one block every 5 s. That gain was not measured
+alone. With both changes, a hub's peak in the one-machine storm fell from 591-673 MB to 333-350 MB. In three alternating
+pairs, one save took 108, 171 and 104 ms before, and 98, 233 and 95 ms after; the host was busy during the second pair.
+
+## A failure at 63edc52
+
+Memory was flat for an hour: hubs went from 197 to 200 and from 194 to 197 MB between the thirds, and sites from 159 to 162
+and from 154 to 158. All six median latencies were not:
+
+| agent-1, ms, until minute | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 | 60 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Save under 2 MiB | 211 | 137 | 77 | 90 | 85 | 69 | 67 | 46 | 48 | 84 | 190 | 186 |
+| Pull | 66 | 60 | 23 | 26 | 25 | 19 | 21 | 15 | 15 | 26 | 65 | 67 |
+
+A fault run shared the machine for the first eight minutes, and package installations around minute 20. Nothing known did
+at the end. The rise was a step between minutes 47 and 49, and as large at two sites that restart every 200 s. That
+suggests the virtual machine's host rather than an aging process, but proves nothing: the soak records neither steal time
+nor the latency of a plain fsync, and should.
