@@ -54,6 +54,6 @@ def test_client_notices_a_reboot_before_its_timeout(create_network, monkeypatch,
     with ThreadPoolExecutor() as executor, socket.create_server(("127.0.0.1", 0)) as listener:
         listener.settimeout(TIMEOUT_SECONDS)
         server = executor.submit(drop_connection_silently, listener, context)
-        with pytest.raises(UnreachableError, match="Connection (reset|aborted)"):
+        with pytest.raises(UnreachableError, match=r"Connection (reset|aborted)"):
             call_node(site.channel.kit, f"https://127.0.0.1:{listener.getsockname()[1]}")
         server.result()
