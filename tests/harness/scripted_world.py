@@ -51,6 +51,15 @@ class ScriptedWorld(World):
     def read_chunks(self, upload):
         return yield_once(self.oracle.payloads[upload.id])
 
+    def start_stalled_upload(self, hub, index):
+        """Return the task of a second copy whose body never arrives at `hub`."""
+
+        async def stall_body():
+            await asyncio.Event().wait()
+            yield b""
+
+        return hub.process.start_task(hub.node.uploads.store_second_copy(self.create_upload(index), stall_body()))
+
     def list_holders(self, segment_id):
         return [hub for hub in self.hubs if segment_id in hub.disk.durable.names]
 

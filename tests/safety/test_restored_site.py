@@ -99,7 +99,7 @@ def test_recovering_site_accepts_writes_only_with_a_new_token(start_network):
     isolate_site(network)
     queued_id = network.open_agent("writer").publish(create_arrays(), "liver").segment_id
     site.stop()
-    site.restore_data(shutil.copytree(site.data_path, network.directory / "backup"))
+    site.restore_data(site.back_up_data())
     site.start()
     wait_until(lambda: site.get_status().state == "recovering")
 

@@ -15,11 +15,6 @@ SMALL_BYTES, LARGE_BYTES = 32_000, 33_000  # With the header, on either side of 
 MAX_DELAY_SECONDS, OBSERVATION_SECONDS = 30, 10
 
 
-async def stall_body():
-    await asyncio.Event().wait()
-    yield b""
-
-
 @pytest.mark.parametrize(
     ("size_bytes", "is_disk_full", "storage_cap", "is_deferred"),
     [
@@ -39,9 +34,7 @@ def test_move_to_a_home_with_an_endless_upload(monkeypatch, size_bytes, is_disk_
         upload = Upload(segment.id, segment.size, "producer")
         ranking = Placement.from_settings(world.hubs[0].node.catalog.settings).rank_hubs(upload.id)
         other_home, home, entry_hub = (world.machines[name] for name in ranking)
-        stalled_upload = home.process.start_task(
-            home.node.uploads.store_second_copy(world.create_upload(0), stall_body())
-        )
+        stalled_upload = world.start_stalled_upload(home, 0)
         await world.create_channel(entry_hub, "site-0").put_segment(upload, world.read_chunks(upload))
         assert set(world.list_holders(upload.id)) == {entry_hub, other_home}
         entry_hub.disk.is_full = is_disk_full

@@ -23,13 +23,7 @@ def run_with_pending_move(monkeypatch):
             ranking = Placement.from_settings(world.hubs[0].node.catalog.settings).rank_hubs(upload.id)
             _, home, first_hub = (world.machines[name] for name in ranking)
 
-            async def stall_body():
-                await asyncio.Event().wait()
-                yield b""
-
-            stalled_upload = home.process.start_task(
-                home.node.uploads.store_second_copy(world.create_upload(1), stall_body())
-            )
+            stalled_upload = world.start_stalled_upload(home, 1)
             await world.create_channel(first_hub, "site-0").put_segment(upload, world.read_chunks(upload))
             await asyncio.sleep(10)
             await check(world, upload, home, stalled_upload)

@@ -22,17 +22,13 @@ def test_restoration_completes_with_fewer_transfers_during_an_upload(monkeypatch
         finally:
             active_stores.remove(store)
 
-    async def stall_body():
-        await asyncio.Event().wait()
-        yield b""
-
     async def lose_hub(world):
         segment_ids = await world.save_segments(60)
         await world.wait_until(lambda: all(len(world.list_holders(item)) == 2 for item in segment_ids))
         monkeypatch.setattr(ReplicaStore, "acquire_replica", acquire_slowly)
         lost_hub, *survivors = world.hubs
         for hub in survivors if has_upload else []:
-            hub.process.start_task(hub.node.uploads.store_second_copy(world.create_upload(60), stall_body()))
+            world.start_stalled_upload(hub, 60)
         lost_hub.crash()
         await world.wait_until(lambda: all(set(survivors) <= set(world.list_holders(item)) for item in segment_ids))
 
