@@ -24,8 +24,8 @@ def is_demoted(channel):
 async def send_and_demote(attempt, upload, chunks, others):
     earlier_attempts = [other for other in others if other is not attempt]
     await send_segment(attempt, upload, chunks, others)
-    demotion_seconds.pop(attempt._channel, None)
-    for channel in (other._channel for other in earlier_attempts if other in others):
+    demotion_seconds.pop(attempt._link.channel, None)
+    for channel in (other._link.channel for other in earlier_attempts if other in others):
         if not is_demoted(channel):
             end_times[channel] = get_time() + demotion_seconds[channel]
             demotion_seconds[channel] = min(MAX_DEMOTION_SECONDS, 2 * demotion_seconds[channel])

@@ -1,4 +1,4 @@
-"""Times 40 MB saves while one of six hubs fails, and counts their hedges. See journal/upload-hedging.md."""
+"""Times saves while one of six hubs fails, and counts their hedges. See journal/upload-hedging.md."""
 
 import contextlib
 import itertools
@@ -32,6 +32,7 @@ PLACEMENT = Placement(dict.fromkeys(HUB_NAMES, 1))
 ROLES = {"first": (0, 0), "second": (1, 0), "peer": (1, -1)}  # The failing hub's index, and its rank for each segment.
 LATER_SAVE_COUNT = 2
 WARM_UP_ROW_COUNT = 1_000_000
+SMALL_ROW_COUNT = 130_000
 CONNECTION_SECONDS = 1.5  # A ready node may not have reached all hubs yet.
 REPAIR_SECONDS = 3.0  # The previous segment moves to its home, and would halve the rate of one link.
 SAVE_TIMEOUT_SECONDS = 500.0
@@ -86,6 +87,16 @@ class Testbed:
         spans = map(json.loads, self._trace_path.read_text().splitlines())
         transfer_count = sum((span["name"], span["id"]) == ("put_segment", receipt.segment_id) for span in spans)
         return seconds, transfer_count - 2
+
+    def save_small_segments(self, segment_count):
+        """Return the seconds until `segment_count` new segments of 1 MB are saved."""
+        start_time, receipts = time.monotonic(), []
+        for _ in range(segment_count):
+            self._payload[1] += 1
+            receipts.append(self._agent.publish({"payload": self._payload[:SMALL_ROW_COUNT]}, "task"))
+        for receipt in receipts:
+            receipt.wait(SAVE_TIMEOUT_SECONDS)
+        return time.monotonic() - start_time
 
     def prune_segments(self):
         self._network.nodes[HUB_NAMES[-1]].create_channel().call(PruneSegments(self._saved_ids, "Free the disk"))
@@ -162,6 +173,20 @@ def measure_without_faults(settings, save_count, sigma):
             testbed.prune_segments()
     seconds, extra_counts = zip(*saves, strict=True)
     click.echo(f"median {statistics.median(seconds):.2f} s, maximum {max(seconds):.2f} s, {sum(extra_counts)} extra")
+
+
+@main.command("small")
+@click.pass_obj
+def measure_small_segments(settings):
+    """Time saves of 1 MB: 24 at once, one alone, and one after the first hub is cut off."""
+    topology, variant = settings
+    with start_testbed(topology, "first", variant) as testbed:
+        *_, burst_seconds = map(testbed.save_small_segments, [1, 1, 24])
+        time.sleep(15)  # The queue drains, and the syncs recover.
+        usual_seconds = min(map(testbed.save_small_segments, [1, 1, 1]))
+        testbed.start_fault("cut")
+        cut_seconds = testbed.save_small_segments(1)
+    click.echo(f"24 at once {burst_seconds:.1f} s, one {usual_seconds:.1f} s, one after the cut {cut_seconds:.1f} s")
 
 
 if __name__ == "__main__":

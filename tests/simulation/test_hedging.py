@@ -1,9 +1,11 @@
 """Hedged uploads of 40 MB, whose progress is hidden by buffers, in simulated time."""
 
 import asyncio
+import functools
+import itertools
 import math
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +16,7 @@ from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
 from replayhub.node.placement import Placement
 from replayhub.node.progress import ThroughputMonitor
+from replayhub.node.upload_attempt import UploadAttempt
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.replication import AcquireReplicas
 from replayhub.transport.messages.sync import Ping
@@ -348,3 +351,41 @@ def test_stalled_duplicate_upload_does_not_delay_the_repair_of_a_saved_segment()
         assert len(set(world.list_holders(upload.id)) - {lost_hub}) == 2
 
     run_script(run_scenario, repair_delay_seconds=1)
+
+
+@pytest.mark.parametrize(("fault", "expected_counts"), [("frozen", [2, 1]), (None, [2, 0])])
+@run_simulated
+async def test_small_upload_on_a_slow_link_leaves_a_silent_hub_when_its_sync_fails(fault, expected_counts):
+    async def read_chunks(_start, _stop):
+        yield CHUNK
+
+    async def put_segment(hub, _upload, chunks):
+        hub.upload_count += 1
+        async for _ in chunks:
+            pass  # The buffers absorb it.
+        await asyncio.sleep(4)
+        await hub._wait_while_frozen()
+
+    hubs, monitor, upload = UploadingSite().hubs[:2], ThroughputMonitor(), replace(UPLOAD, size=len(CHUNK))
+    for hub in hubs:
+        hub.put_segment = functools.partial(put_segment, hub)
+    await upload_hedged(upload, read_chunks, lambda: hubs, monitor)
+    hubs[0].fault, start_time = fault, get_time()
+    set_later(3, hubs[0], is_up=False)
+    await upload_hedged(upload, read_chunks, lambda: hubs, monitor)
+    assert get_time() - start_time < 3 * 4 + 0.2
+    assert [hub.upload_count for hub in hubs] == expected_counts
+
+
+@run_simulated
+async def test_silence_timeout_after_a_failed_sync_has_a_minimum_and_grows_after_a_late_answer():
+    site, monitor = UploadingSite(), Mock(active_count=1, get_samples=lambda: [2e-6])
+    hub = site.hubs[0]
+    hub.is_up, hub.probe_seconds, hub.reply_seconds = False, 5, 60
+    attempt = UploadAttempt(hub, 1000, MagicMock(is_expired=False, transferred_bytes=0), monitor)
+    sending = asyncio.create_task(attempt.send_segment(UPLOAD, site._read_chunks(0, 0), [attempt]))
+    states = []
+    while not sending.done():
+        await asyncio.sleep(0.1)
+        states.append(attempt.is_overdue)
+    assert [is_overdue for is_overdue, _ in itertools.groupby(states)] == [False, True, False]

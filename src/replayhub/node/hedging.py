@@ -86,7 +86,7 @@ async def upload_hedged(
         start_times[link] = get_time()
         request = msgspec.structs.replace(upload, slow_hub=next((overdue.name for overdue in attempts), None))
         with monitor.track_transfer(link, upload.size) as deadline:
-            attempts[link] = UploadAttempt(link.channel, deadline, monitor)
+            attempts[link] = UploadAttempt(link, upload.size, deadline, monitor)
             try:
                 await attempts[link].send_segment(request, read_chunks(0, upload.size), attempts.values())
             finally:

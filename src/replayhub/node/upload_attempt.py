@@ -8,11 +8,12 @@ from typing import Self
 
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ReplayHubError, UnavailableError, UnreachableError
+from replayhub.node.links import HubLink
 from replayhub.node.progress import STALL_SECONDS, ProgressDeadline, ThroughputMonitor
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import MAX_WAIT_SECONDS, Upload
 from replayhub.transport.messages.sync import Ping
-from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Channel
+from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
 LINK_QUEUE_BYTES = 12_000_000  # A probe may wait behind this much data: 0.1 s at 1 Gbit/s, and 24 s at 4 Mbit/s.
 DISK_QUEUE_BYTES = 20_000_000  # More than the writes that one transfer may have in progress.
@@ -28,14 +29,18 @@ def _compute_timeout(monitor: ThroughputMonitor, queued_bytes: int) -> float:
 
 
 class UploadAttempt:
-    def __init__(self, channel: Channel, deadline: ProgressDeadline, monitor: ThroughputMonitor) -> None:
+    def __init__(self, link: HubLink, size: int, deadline: ProgressDeadline, monitor: ThroughputMonitor) -> None:
         self.is_superseded = False  # It ended because another attempt had sent more, and was healthy.
-        self._channel = channel
+        self._link = link
         self._deadline = deadline
         self._monitor = monitor
         self._probe = Ping(disk_timeout_seconds=min(MAX_WAIT_SECONDS, _compute_timeout(monitor, DISK_QUEUE_BYTES)))
         self._is_probe_refused = False
         self._max_silence_seconds = _compute_timeout(monitor, LINK_QUEUE_BYTES)
+        # After a failed sync, only a queue of this node's uploads and their retransmissions explains silence.
+        # Later uploads do not count: a hedge would make this attempt seem healthy again, which cancels that hedge.
+        own_queue_bytes = min(LINK_QUEUE_BYTES, 2 * monitor.active_count * size)
+        self._max_unsynced_silence_seconds = _compute_timeout(monitor, own_queue_bytes)
         self._last_expiry_time = -math.inf
         self._contact_time = self._progress_time = get_time()
 
@@ -52,7 +57,8 @@ class UploadAttempt:
     @property
     def is_overdue(self) -> bool:
         """Whether the hub is silent, its disk is slow, or the transfer is much slower than usual."""
-        return self.silence_seconds > self._max_silence_seconds or self._is_probe_refused or self._deadline.is_expired
+        max_silence_seconds = self._max_silence_seconds if self._link.is_up else self._max_unsynced_silence_seconds
+        return self.silence_seconds > max_silence_seconds or self._is_probe_refused or self._deadline.is_expired
 
     async def send_segment(
         self, upload: Upload, chunks: AsyncGenerator[Chunk, None], attempts: Collection[Self]
@@ -61,7 +67,7 @@ class UploadAttempt:
         probing = asyncio.create_task(self._probe_hub())
         try:
             async with contextlib.aclosing(chunks), contextlib.aclosing(self._generate_body(chunks, attempts)) as body:
-                await self._channel.put_segment(upload, body)
+                await self._link.channel.put_segment(upload, body)
         finally:
             await cancel_tasks([probing])
 
@@ -92,7 +98,7 @@ class UploadAttempt:
         while not self._is_probe_refused:
             await asyncio.sleep(self._max_silence_seconds / PROBES_PER_TIMEOUT)
             try:
-                await self._channel.call(self._probe, self._max_silence_seconds + DEFAULT_CALL_TIMEOUT_SECONDS)
+                await self._link.channel.call(self._probe, self._max_silence_seconds + DEFAULT_CALL_TIMEOUT_SECONDS)
                 self._record_contact()
             except ReplayHubError as error:
                 self._is_probe_refused = not isinstance(error, UnreachableError)
@@ -102,4 +108,6 @@ class UploadAttempt:
             self._last_expiry_time = get_time()
         if self.silence_seconds > self._max_silence_seconds:  # Otherwise each such gap would start and end a hedge.
             self._max_silence_seconds = 2 * self.silence_seconds
+        if self.silence_seconds > self._max_unsynced_silence_seconds:
+            self._max_unsynced_silence_seconds = min(self._max_silence_seconds, 2 * self.silence_seconds)
         self._contact_time = get_time()
