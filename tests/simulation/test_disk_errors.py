@@ -2,15 +2,18 @@
 
 import asyncio
 import random
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from replayhub.errors import UnavailableError
 from replayhub.hub.replica_index import ReplicaState
+from replayhub.hub.scrub import Scrubber
 from replayhub.store.small_segments import write_intact
 from replayhub.store.volume import DiskError
 from replayhub.transport.messages.admin import ScrubReplicas
 from tests.harness import create_segment
+from tests.harness.coroutines import run_simulated
 from tests.harness.scripted_world import run_script
 from tests.simulation.disk import Disk, Inode, SimulatedFile, SimulatedVolume
 
@@ -189,3 +192,28 @@ def test_batch_that_fails_midway_syncs_the_names_that_it_created(monkeypatch):
     with pytest.raises(DiskError):
         write_intact(volume, {segment.id: b"".join(segment.buffers) for segment in segments})
     assert list(disk.durable.synced_names) == [segments[0].id]
+
+
+@pytest.mark.parametrize("sizes", [[40_000_000] * 30, [1000] * 600, ([1000] * 9 + [40_000_000]) * 60])
+@run_simulated
+async def test_scrub_of_a_slow_disk_answers_in_time_and_reads_each_replica_once(sizes):
+    sizes_by_id = {f"{index:064x}": size for index, size in enumerate(sizes)}
+    rows = [Mock(id=segment_id, size=size, state=ReplicaState.HELD) for segment_id, size in sizes_by_id.items()]
+    read_ids = []
+
+    async def read_slowly(segment_ids):
+        await asyncio.sleep(sum(0.15 + sizes_by_id[segment_id] / 5e6 for segment_id in segment_ids))
+        read_ids.extend(segment_ids)
+        return segment_ids
+
+    async def verify_slowly(segment_id, **_options):
+        return await read_slowly([segment_id])
+
+    replicas = AsyncMock(read_small_replicas=read_slowly, verify_replica=verify_slowly)
+    replicas.index.list_page = lambda after_id, limit: [row for row in rows if row.id > after_id][:limit]
+    scrubber, page_token, checked_count = Scrubber(None, replicas, 1, 0), "", 0
+    while page_token is not None:
+        page = await asyncio.wait_for(scrubber.handle_scrub(None, ScrubReplicas(page_token)), 30)
+        page_token, checked_count = page.next_page_token, checked_count + page.checked_count
+    assert read_ids == list(sizes_by_id)
+    assert checked_count == len(rows)

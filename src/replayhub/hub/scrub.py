@@ -1,11 +1,12 @@
 """Rereads every replica at a limited rate, so that damage is found while the other copy is still good."""
 
 import asyncio
+from collections.abc import Iterator
 
 import msgspec
 
-from replayhub.concurrency import RateLimiter, gather_all
-from replayhub.hub.replica_index import Replica, ReplicaState, split_by_size
+from replayhub.concurrency import RateLimiter, gather_all, get_time
+from replayhub.hub.replica_index import Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.names import validate_segment_id
 from replayhub.node.environment import Environment
@@ -15,6 +16,8 @@ from replayhub.transport.messages.admin import CheckPage, ScrubReplicas
 from replayhub.transport.service import Principal
 
 PAGE_REPLICA_COUNT = 512
+PAGE_SECONDS = 5.0  # A page ends with the read that passes this, so that a slow disk does not time out `verify`.
+READ_REPLICA_COUNT = 64
 SEEK_COST_BYTES = 128 * 1024  # What opening a file counts towards the rate limit, however small it is.
 STATUS_COST_BYTES = 8 * 1024
 
@@ -22,6 +25,15 @@ STATUS_COST_BYTES = 8 * 1024
 class _Progress(msgspec.Struct):
     last_id: str | None  # None between passes.
     time: float
+
+
+def _split_into_reads(replicas: list[Replica]) -> Iterator[list[Replica]]:
+    """Yield consecutive batches, in which only the last replica can be large."""
+    start = 0
+    for stop, replica in enumerate(replicas, start=1):
+        if replica.size > MAX_SMALL_SEGMENT_BYTES or stop in (start + READ_REPLICA_COUNT, len(replicas)):
+            yield replicas[start:stop]
+            start = stop
 
 
 class Scrubber:
@@ -75,20 +87,23 @@ class Scrubber:
         return await self._scrub_page(validate_segment_id(request.page_token) if request.page_token else "")
 
     async def _scrub_page(self, after_id: str, rate_limiter: RateLimiter | None = None) -> CheckPage:
-        index = self._replicas.index
-        candidates = index.list_page(after_id, PAGE_REPLICA_COUNT)
-        page = candidates[: len(next(split_by_size(candidates), []))]
-        small_ids = [replica.id for replica in page if replica.size <= MAX_SMALL_SEGMENT_BYTES]
-        intact_ids = set(await self._replicas.read_small_replicas(small_ids))
+        index, end_time = self._replicas.index, get_time() + PAGE_SECONDS
+        page: list[Replica] = []
         faulty_ids = []
-        for replica in page:
-            if rate_limiter:
-                await rate_limiter.consume(replica.size + SEEK_COST_BYTES)
-            if replica.state != ReplicaState.HELD or replica.id in intact_ids:
-                continue
-            is_good = await self._replicas.verify_replica(replica.id, from_disk=True)
-            if not is_good and index.get_state(replica.id) == ReplicaState.MISSING:
-                faulty_ids.append(replica.id)
+        for batch in _split_into_reads(index.list_page(after_id, PAGE_REPLICA_COUNT)):
+            small_ids = [replica.id for replica in batch if replica.size <= MAX_SMALL_SEGMENT_BYTES]
+            intact_ids = set(await self._replicas.read_small_replicas(small_ids))
+            for replica in batch:
+                if rate_limiter:
+                    await rate_limiter.consume(replica.size + SEEK_COST_BYTES)
+                if replica.state != ReplicaState.HELD or replica.id in intact_ids:
+                    continue
+                is_good = await self._replicas.verify_replica(replica.id, from_disk=True)
+                if not is_good and index.get_state(replica.id) == ReplicaState.MISSING:
+                    faulty_ids.append(replica.id)
+            page += batch
+            if get_time() > end_time:
+                break
         last_id = page[-1].id if page else None
         for shard in SHARDS:
             if after_id < shard <= (last_id or SHARDS[-1]):
