@@ -20,11 +20,14 @@ WINDOW_COUNT = 12
 
 
 class Figure(NamedTuple):
-    """A figure is flat if its percentile in the last third of a run is at most `factor * middle third + margin`."""
+    """A figure is flat if its percentile in the last third of a run is at most `factor * middle third + margin`.
+
+    One without a factor is only reported.
+    """
 
     name: str
-    factor: float
-    margin: float
+    factor: float | None = None
+    margin: float = 0
     percentile: int = 50
     resets_on_restart: bool = False
 
@@ -99,7 +102,9 @@ class Samples:
         rows, failures = [], []
         for figure, name in sorted(self._series):
             _, middle, last = self.compute_windows(figure, name, 3)
-            if figure.resets_on_restart and name in restarted_names:
+            if figure.factor is None:
+                verdict = "control"
+            elif figure.resets_on_restart and name in restarted_names:
                 verdict = "restarted"
             elif None not in (middle, last) and last <= figure.factor * middle + figure.margin:
                 verdict = "flat"

@@ -10,6 +10,7 @@ from pathlib import Path
 import click
 
 from benchmarks.scale.network import check_lookups, require
+from benchmarks.soak.controls import HostControls
 from benchmarks.soak.figures import Samples
 from benchmarks.soak.load import TASK_COUNT, AgentProcess, Event
 from replayhub.client.listing import iterate_segments
@@ -56,6 +57,7 @@ class SoakRun:
         self._start_time = time.monotonic()
         self._end_time = self._start_time + duration_seconds
         self.samples = Samples(self._start_time, duration_seconds)
+        self._controls = HostControls(self._stable_hub.data_path.with_name("fsync-control"))
         self._agents = {}
         for name, (site_name, share, is_remote) in AGENTS.items():
             kit_path = network.create_remote_kit(site_name) if is_remote else network.get_agent_kit(site_name)
@@ -91,6 +93,7 @@ class SoakRun:
             self.samples.sample_process(name, member.process.pid)
         for node in self._network.nodes.values():
             self.samples.sample_files(node)
+        self.samples.add_values("host", time.monotonic(), self._controls.measure_values())
         self._observe_listing(DELIVERY_TIMEOUT_SECONDS)
 
     def _observe_listing(self, due_age_seconds: float) -> None:

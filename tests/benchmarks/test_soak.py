@@ -3,7 +3,8 @@
 import pytest
 
 from benchmarks.scale.network import VerificationError
-from benchmarks.soak.figures import DESCRIPTORS, WAL_SIZE, Samples
+from benchmarks.soak.controls import HostControls
+from benchmarks.soak.figures import DESCRIPTORS, PULL, WAL_SIZE, Samples
 from benchmarks.soak.load import Event
 from benchmarks.soak.scenario import collect_delivered_ids
 
@@ -26,6 +27,15 @@ def test_figure_is_not_flat(values):
 
 def test_only_files_of_restarted_node_are_judged():
     assert list_failures(range(60), restarted_names=["hub-1"]) == ["hub-1 WAL, MB"]
+
+
+def test_rising_controls_neither_fail_a_run_nor_excuse_its_latency(tmp_path):
+    samples, controls = Samples(start_time=0, duration_seconds=60), HostControls(tmp_path / "file").measure_values()
+    for second in range(60):
+        samples.add_values("host", second, dict.fromkeys([*controls, PULL], second))
+    table, failures = samples.create_report(())
+    assert sum(line.endswith("control") for line in table.splitlines()) == len(controls)
+    assert failures == ["host pull p50, ms"]
 
 
 def test_repeated_delivery_must_be_marked():
