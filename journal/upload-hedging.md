@@ -75,6 +75,33 @@ A hedge that is slow too now counts as a throughput sample, which gives 93 and 8
 With real processes at 4 Mbit/s, on a busy machine and without a pull, the slowest of three saves took 86 s before and
 84 s after. Behind a 5 s queue it took 88 and 86 s.
 
-**Open.** A fault just before the reply costs a usual save plus about 0.6 s, which exceeds 2 s where saves take over
+## Small segments
+
+An upload tolerated silence for as long as 12 MB take, because a probe may queue behind that much. For 40 MB that is a
+third of a save. For 1 MB it is twelve saves, although the site logs the hub as down after 3 s.
+
+```sh
+unshare --net python -m experiments.upload_route.faults --site-megabits 4 --queue-seconds 5 small
+```
+
+One save of 1 MB takes 2.3 s on this link. Six to twelve runs shared an 8-core machine. In seconds:
+
+| Silence allowed after a failed sync | One save after a cut | 24 saves, 0.2 s queue | 24 saves, 5 s queue |
+|---|---|---|---|
+| As long as 12 MB take | 22.9 to 28.1 (5 runs) | 57 to 59 (3) | 56 to 63 (6) |
+| As long as the segment takes | 4.8 to 5.3 (5) | 54 to 61 (3) | 96 and 123 |
+| **Twice as long as all running uploads take** | 6.6 to 8.6 (6) | 55 to 56 (3) | 55 to 69 (7) |
+
+Behind a long queue, syncs with healthy hubs fail too, so the second rule hedged on a link that was already full. The third
+still costs a few seconds there. Four runs each in the last column's first and third rows hit a time limit after their
+24 saves, and were timed from their traces. Two further runs timed out in the warm-up.
+
+Counting the running uploads at each check made a test loop forever: the hedge raised the count, so the silent attempt
+seemed healthy and cancelled it. The count is now taken at an attempt's start. After the runs above, a review added the
+0.5 s minimum and the doubling after a late answer, which the longer timeout already had.
+
+## Open
+
+A fault just before the reply costs a usual save plus about 0.6 s, which exceeds 2 s where saves take over
 1.4 s. A first hub that answers its site but has lost all its peers is hedged only by the deadline, after about 3 s.
 A node without any throughput sample waits 5 s.
