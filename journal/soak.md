@@ -90,5 +90,24 @@ and from 154 to 158. All six median latencies were not:
 
 A fault run shared the machine for the first eight minutes, and package installations around minute 20. Nothing known did
 at the end. The rise was a step between minutes 47 and 49, and as large at two sites that restart every 200 s. That
-suggests the virtual machine's host rather than an aging process, but proves nothing: the soak records neither steal time
-nor the latency of a plain fsync, and should.
+suggests the virtual machine's host rather than an aging process, but proves nothing: the soak recorded neither steal time
+nor the latency of a plain fsync.
+
+## With controls, at eeaef46
+
+The soak now reports four measurements of the host. Its load, schedule and tolerances are unchanged, and nothing else ran.
+Every figure was flat.
+
+| Until minute | 5 | 10 | 15 | 20 | 25 | 30 | 35 | 40 | 45 | 50 | 55 | 60 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| agent-1, save under 2 MiB, ms | 58 | 59 | 58 | 56 | 58 | 54 | 67 | 67 | 62 | 64 | 64 | 59 |
+| agent-1, pull, ms | 18 | 18 | 19 | 18 | 18 | 18 | 21 | 22 | 19 | 20 | 20 | 19 |
+| Fixed loop, ms | 2.34 | 2.44 | 2.30 | 2.30 | 2.28 | 2.15 | 2.39 | 2.32 | 2.48 | 2.44 | 2.45 | 2.30 |
+| 4 kB fsync, ms | 1.24 | 1.35 | 1.36 | 1.31 | 1.34 | 1.25 | 1.46 | 1.61 | 1.33 | 1.37 | 1.29 | 1.25 |
+| site-1, private memory, MB | 136 | 137 | 141 | 142 | 144 | 144 | 163 | 163 | 164 | 168 | 166 | 167 |
+
+The step at minute 47 did not recur, so neither the schedule nor the nodes' age is enough to cause it. The one visible rise,
+at minutes 30 to 40, is also in the plain fsync. Both facts favour the host as the earlier cause, without proving it.
+No change between the two runs was aimed at that failure, so this run is not evidence of a fix.
+
+One site's memory stepped up by 19 MB in the middle third, within the rule. The other site went from 133 to 142 MB in the hour.
