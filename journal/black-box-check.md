@@ -153,6 +153,37 @@ Five results needed a stronger test:
 - **R13** was caught only at the second and the fifth replacement. With 1.2 MB segments on the slow links, it is caught
   at the first.
 
+## Virtual machines, at eeaef46
+
+**This run failed after 4 of its 217 faults.** It had the checker, load, seed and schedule of the next section. After the
+first disk replacement, the first `verify` did not end within the harness's timeout of 120 s, which aborted the run.
+The command printed no result. No partition had begun, so the run says nothing about the fix for O7.
+
+The history has two periods of slow disks, a power loss of every node, the replacement, 283 "saved" answers, 852
+deliveries, 40 prune requests and 3,239 listings. Thirteen of the 15 checks pass on it. `check_convergence` and
+`check_no_loss` fail, because they need the final listings and downloads, which never ran. The last heartbeats show at
+least two files for each of the 121 saved segments without a prune request. No node logged an error.
+
+**O8 recurred, although a scrub page now ends after 5 s.** The probable cause is the catalog audit: `find_next_page` stays
+in a stream for as long as a record arrives during each page. In the simulator, with four hubs, one hub's audit ended only
+after its load did:
+
+| Round trip | Saves a second at that hub | Pages | Simulated seconds |
+|---|---|---|---|
+| 60 ms | 0 | 5 | 0.5 |
+| 60 ms | 1 | 6 | 0.7 |
+| 60 ms | 20, for the audit's first 50 s | 422 | 50.6 |
+| 600 ms | 0 | 5 | 5.4 |
+| 600 ms | 1, for the audit's first 290 s | 247 | 295.8 |
+
+The guests' logs do not show which check `verify` had reached, so this cause is not proven for them. They were also slower
+than at 5ade9a6, where `verify` passed 73 s after the same point: meanwhile, median saves took 8 to 11 s, against 5 to 6 s.
+That difference is unexplained. The rebuilt hub was still recovering for the first 11 s of the attempt.
+
+Between the two commits, the manual gained measurements and descriptions of tests, but no promise.
+`simulation/test_hedging.py` and `simulation/test_disk_errors.py` cover the two changes to the package. No existing test in
+`simulation/`, `safety/` or `transport/` became less strict.
+
 ## Virtual machines, at 5ade9a6
 
 One run of `tests.faults.virtual_machines` with seed 1 repeated [the whole schedule](#separate-machines), in 47 minutes.
@@ -208,10 +239,12 @@ partition, while both reachable hubs lost power every 25 s. After each heal, the
 **Observation O6, reconnection overloads a slow node.** A node pings each silent hub every 0.4 s, without waiting for
 earlier pings. An emulated TLS handshake costs about 35 ms, and in rehearsals with half a core for each guest, links stayed
 down for 10 to over 70 s without a network fault. The pings are the probable cause. Hubs therefore boot before sites here.
+[On real processors](reconnection.md), a hub recovered while the pings continued.
 
 **Observation O7, a slow failover.** When its preferred hub was cut off, one site saved nothing for 30 s, although it
 logged that hub as down after 3 s. The probable cause is that an upload tolerates silence for as long as 12 MB takes at the
-fastest recent rate, which is twelve uploads of 1 MB. No experiment has isolated it.
+fastest recent rate, which is twelve uploads of 1 MB. [An experiment](upload-hedging.md#small-segments) later reproduced
+the delay, and 44f4d87 shortened it.
 
 **Observation O8, unexplained.** After the second replacement, `verify` needed several attempts and over five minutes to
 pass under load, although heartbeats showed two copies of every segment within seconds. The failed attempts' output was not
