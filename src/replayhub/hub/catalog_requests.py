@@ -55,7 +55,8 @@ class CatalogRequests:
         if start is None:
             return CheckPage(0, 0, None)
         record_count, fault_count = await auditor.audit_page(start)
-        return CheckPage(record_count, fault_count, f"{start.stream}:{start.sequence + record_count}")
+        following = auditor.find_page_after(start, record_count)
+        return CheckPage(record_count, fault_count, f"{following.stream}:{following.sequence}" if following else None)
 
     async def handle_get_range_hashes(self, _principal: Principal, request: GetRangeHashes) -> list[bytes]:
         return await audit.compute_range_hashes(self._catalog, request)

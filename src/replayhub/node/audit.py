@@ -87,7 +87,7 @@ class CatalogAuditor:
         while start:
             record_count, _ = await self.audit_page(start)
             page_fraction = record_count / _count_records(start.stream, PAGE_ID_COUNT)
-            start = self.find_next_page(Dot(start.stream, start.sequence + record_count))
+            start = self.find_page_after(start, record_count)
             await asyncio.sleep(max(MIN_PAGE_INTERVAL_SECONDS, page_fraction * FULL_PAGE_INTERVAL_SECONDS))
         await asyncio.sleep(PASS_INTERVAL_SECONDS)
 
@@ -95,7 +95,16 @@ class CatalogAuditor:
         """Return the first dot in effect from `candidate` on. Prunes come first, as they decide which adds live."""
         if candidate and self._catalog.is_in_effect(candidate):
             return candidate
-        after = (get_kind(candidate.stream), candidate.stream) if candidate else (-1, 0)
+        return self._find_next_stream(candidate)
+
+    def find_page_after(self, start: Dot, record_count: int) -> Dot | None:
+        """A partial page ends its stream. Otherwise a pass would last for as long as that stream grows."""
+        if record_count < _count_records(start.stream, PAGE_ID_COUNT):
+            return self._find_next_stream(start)
+        return self.find_next_page(Dot(start.stream, start.sequence + record_count))
+
+    def _find_next_stream(self, previous: Dot | None) -> Dot | None:
+        after = (get_kind(previous.stream), previous.stream) if previous else (-1, 0)
         keys = ((get_kind(stream), stream) for stream in self._catalog.vector.heads)
         following = min((key for key in keys if key > after), default=None)
         return Dot(following[1], 1) if following else None
