@@ -210,6 +210,7 @@ async def test_scrub_of_a_slow_disk_answers_in_time_and_reads_each_replica_once(
         return await read_slowly([segment_id])
 
     replicas = AsyncMock(read_small_replicas=read_slowly, verify_replica=verify_slowly)
+    replicas.adopt_files = lambda _shard: asyncio.sleep(0.3)
     replicas.index.list_page = lambda after_id, limit: [row for row in rows if row.id > after_id][:limit]
     scrubber, page_token, checked_count = Scrubber(None, replicas, 1, 0), "", 0
     while page_token is not None:

@@ -18,6 +18,7 @@ from replayhub.transport.service import Principal
 PAGE_REPLICA_COUNT = 512
 PAGE_SECONDS = 5.0  # A page ends with the read that passes this, so that a slow disk does not time out `verify`.
 READ_REPLICA_COUNT = 64
+LISTING_CONCURRENCY = 16  # One page can span every shard, and on a busy hub each listing waits for a thread.
 SEEK_COST_BYTES = 128 * 1024  # What opening a file counts towards the rate limit, however small it is.
 STATUS_COST_BYTES = 8 * 1024
 
@@ -92,7 +93,7 @@ class Scrubber:
         faulty_ids = []
         for batch in _split_into_reads(index.list_page(after_id, PAGE_REPLICA_COUNT)):
             small_ids = [replica.id for replica in batch if replica.size <= MAX_SMALL_SEGMENT_BYTES]
-            intact_ids = set(await self._replicas.read_small_replicas(small_ids))
+            intact_ids = set(await self._replicas.read_small_replicas(small_ids) if small_ids else ())
             for replica in batch:
                 if rate_limiter:
                     await rate_limiter.consume(replica.size + SEEK_COST_BYTES)
@@ -105,7 +106,7 @@ class Scrubber:
             if get_time() > end_time:
                 break
         last_id = page[-1].id if page else None
-        for shard in SHARDS:
-            if after_id < shard <= (last_id or SHARDS[-1]):
-                await self._replicas.adopt_files(shard)
+        shards = [shard for shard in SHARDS if after_id < shard <= (last_id or SHARDS[-1])]
+        for start in range(0, len(shards), LISTING_CONCURRENCY):
+            await gather_all(*map(self._replicas.adopt_files, shards[start : start + LISTING_CONCURRENCY]))
         return CheckPage(len(page), len(faulty_ids), last_id, faulty_ids)
