@@ -153,6 +153,23 @@ Five results needed a stronger test:
 - **R13** was caught only at the second and the fifth replacement. With 1.2 MB segments on the slow links, it is caught
   at the first.
 
+## Why `verify` was slow (O8)
+
+After the failure in the next section, the author of the fixes ran `--phase slow_disks --phase disk_replacements`, with
+unchanged limits. These runs are neither independent nor the whole schedule.
+
+| Commit | Change | `verify` after a replacement |
+|---|---|---|
+| 98c54d3 | A partial page ends a stream's audit. The simulated 50.6 s below became 0.6 s. | Timed out again |
+| The same | The client logged each page | Timed out. One hub's catalog took 23 s, and its scrub pages 17 to 29 s each. |
+| 27e1678 | A scrub lists 16 shards at once, and skips empty reads | Passed at once for the first disk. For the second, it reported the hub as recovering, and then passed in 114 s. |
+
+A scrub page's time limit did not cover the listing of its shards, at about 0.3 s for each of 256 in these guests. The last
+`verify` was still close to the timeout of 120 s.
+
+Saves were already slower than at 5ade9a6 in the first 30 s of load: 7.0 and 8.9 s at the median, against 4.5 s. No sync
+failed in that period, so the change to hedging is an unlikely cause. The host's speed was not recorded.
+
 ## Virtual machines, at eeaef46
 
 **This run failed after 4 of its 217 faults.** It had the checker, load, seed and schedule of the next section. After the
