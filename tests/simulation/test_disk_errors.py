@@ -194,27 +194,46 @@ def test_batch_that_fails_midway_syncs_the_names_that_it_created(monkeypatch):
     assert list(disk.durable.synced_names) == [segments[0].id]
 
 
-@pytest.mark.parametrize("sizes", [[40_000_000] * 30, [1000] * 600, ([1000] * 9 + [40_000_000]) * 60])
-@run_simulated
-async def test_scrub_of_a_slow_disk_answers_in_time_and_reads_each_replica_once(sizes):
-    sizes_by_id = {f"{index:064x}": size for index, size in enumerate(sizes)}
-    rows = [Mock(id=segment_id, size=size, state=ReplicaState.HELD) for segment_id, size in sizes_by_id.items()]
-    read_ids = []
+async def scrub_slow_disk(sizes, thread_wait_seconds=0.0, damaged_indexes=()):
+    """Scrub a disk that serves one read at a time. Return the indexes of the replicas read, and of the faulty ones."""
+    rows = {
+        f"{index:064x}": Mock(id=f"{index:064x}", size=size, state=ReplicaState.HELD, index=index)
+        for index, size in enumerate(sizes)
+    }
+    disk_lock, read_indexes, faulty_indexes = asyncio.Lock(), [], []
 
     async def read_slowly(segment_ids):
-        await asyncio.sleep(sum(0.15 + sizes_by_id[segment_id] / 5e6 for segment_id in segment_ids))
-        read_ids.extend(segment_ids)
-        return segment_ids
+        await asyncio.sleep(thread_wait_seconds)
+        async with disk_lock:
+            await asyncio.sleep(sum(0.15 + rows[segment_id].size / 5e6 for segment_id in segment_ids))
+        read_indexes.extend(rows[segment_id].index for segment_id in segment_ids)
+        return [segment_id for segment_id in segment_ids if rows[segment_id].index not in damaged_indexes]
 
     async def verify_slowly(segment_id, **_options):
-        return await read_slowly([segment_id])
+        if not (intact_ids := await read_slowly([segment_id])):
+            rows[segment_id].state = ReplicaState.MISSING
+        return intact_ids
 
     replicas = AsyncMock(read_small_replicas=read_slowly, verify_replica=verify_slowly)
     replicas.adopt_files = lambda _shard: asyncio.sleep(0.3)
-    replicas.index.list_page = lambda after_id, limit: [row for row in rows if row.id > after_id][:limit]
+    replicas.index.list_page = lambda after_id, limit: [row for row in rows.values() if row.id > after_id][:limit]
+    replicas.index.get_state = lambda segment_id: rows[segment_id].state
     scrubber, page_token, checked_count = Scrubber(None, replicas, 1, 0), "", 0
     while page_token is not None:
         page = await asyncio.wait_for(scrubber.handle_scrub(None, ScrubReplicas(page_token)), 30)
         page_token, checked_count = page.next_page_token, checked_count + page.checked_count
-    assert read_ids == list(sizes_by_id)
+        faulty_indexes += [rows[segment_id].index for segment_id in page.faulty_ids]
     assert checked_count == len(rows)
+    return read_indexes, faulty_indexes
+
+
+@pytest.mark.parametrize("sizes", [[40_000_000] * 30, [1000] * 600, [100_000] * 600, ([1000] * 9 + [40_000_000]) * 60])
+@run_simulated
+async def test_scrub_of_a_slow_disk_answers_in_time_and_reads_each_replica_once(sizes):
+    assert await scrub_slow_disk(sizes) == (list(range(len(sizes))), [])
+
+
+@run_simulated
+async def test_scrub_of_a_busy_hub_overlaps_its_waits_for_threads():
+    scrub = scrub_slow_disk([1_000_000] * 100, thread_wait_seconds=1.0, damaged_indexes={0, 8, 9, 99})
+    assert await asyncio.wait_for(scrub, 60) == (list(range(100)), [0, 8, 9, 99])  # The disk alone needs 35 s.

@@ -53,11 +53,14 @@ def run_check(
 
 def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verification:
     def audit_hub(name: str) -> HubAudit:
-        hub = client.connect_to_hub(name)
-        return HubAudit(
-            records=run_check(hub, AuditCatalog(), "record", show_progress),
-            replicas=run_check(hub, ScrubReplicas(), "replica", show_progress),
+        """Run both checks concurrently: the audit mostly waits for peers, and the scrub for the disk."""
+        requests: dict[str, AuditCatalog | ScrubReplicas] = {"record": AuditCatalog(), "replica": ScrubReplicas()}
+        totals, errors = run_for_each(
+            requests, lambda noun: run_check(client.connect_to_hub(name), requests[noun], noun, show_progress), math.inf
         )
+        if errors:
+            raise next(iter(errors.values()))
+        return HubAudit(totals["record"], totals["replica"])
 
     statuses, errors = client.fetch_statuses()
     serving = {name: status for name, status in statuses.items() if is_serving(status)}

@@ -1,11 +1,12 @@
 """Rereads every replica at a limited rate, so that damage is found while the other copy is still good."""
 
 import asyncio
+import itertools
 from collections.abc import Iterator
 
 import msgspec
 
-from replayhub.concurrency import RateLimiter, gather_all, get_time
+from replayhub.concurrency import RateLimiter, gather_all, get_time, map_concurrently
 from replayhub.hub.replica_index import Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.names import validate_segment_id
@@ -18,7 +19,8 @@ from replayhub.transport.service import Principal
 PAGE_REPLICA_COUNT = 512
 PAGE_SECONDS = 5.0  # A page ends with the read that passes this, so that a slow disk does not time out `verify`.
 READ_REPLICA_COUNT = 64
-LISTING_CONCURRENCY = 16  # One page can span every shard, and on a busy hub each listing waits for a thread.
+READ_BYTES = 8 * 1024 * 1024
+DISK_CONCURRENCY = 16  # On a busy hub, waiting for a thread takes longer than a listing or a short read.
 SEEK_COST_BYTES = 128 * 1024  # What opening a file counts towards the rate limit, however small it is.
 STATUS_COST_BYTES = 8 * 1024
 
@@ -29,12 +31,13 @@ class _Progress(msgspec.Struct):
 
 
 def _split_into_reads(replicas: list[Replica]) -> Iterator[list[Replica]]:
-    """Yield consecutive batches, in which only the last replica can be large."""
-    start = 0
+    """Yield consecutive batches. Each ends at READ_BYTES, so two large files never compete for the disk."""
+    start = byte_count = 0
     for stop, replica in enumerate(replicas, start=1):
-        if replica.size > MAX_SMALL_SEGMENT_BYTES or stop in (start + READ_REPLICA_COUNT, len(replicas)):
+        byte_count += replica.size
+        if byte_count >= READ_BYTES or stop in (start + READ_REPLICA_COUNT, len(replicas)):
             yield replicas[start:stop]
-            start = stop
+            start, byte_count = stop, 0
 
 
 class Scrubber:
@@ -88,25 +91,29 @@ class Scrubber:
         return await self._scrub_page(validate_segment_id(request.page_token) if request.page_token else "")
 
     async def _scrub_page(self, after_id: str, rate_limiter: RateLimiter | None = None) -> CheckPage:
-        index, end_time = self._replicas.index, get_time() + PAGE_SECONDS
+        end_time = get_time() + PAGE_SECONDS
         page: list[Replica] = []
         faulty_ids = []
-        for batch in _split_into_reads(index.list_page(after_id, PAGE_REPLICA_COUNT)):
-            small_ids = [replica.id for replica in batch if replica.size <= MAX_SMALL_SEGMENT_BYTES]
-            intact_ids = set(await self._replicas.read_small_replicas(small_ids) if small_ids else ())
-            for replica in batch:
-                if rate_limiter:
-                    await rate_limiter.consume(replica.size + SEEK_COST_BYTES)
-                if replica.state != ReplicaState.HELD or replica.id in intact_ids:
-                    continue
-                is_good = await self._replicas.verify_replica(replica.id, from_disk=True)
-                if not is_good and index.get_state(replica.id) == ReplicaState.MISSING:
-                    faulty_ids.append(replica.id)
+        for batch in _split_into_reads(self._replicas.index.list_page(after_id, PAGE_REPLICA_COUNT)):
+            if rate_limiter:
+                await rate_limiter.consume(sum(replica.size + SEEK_COST_BYTES for replica in batch))
+            faulty_ids += await self._find_faulty_ids(batch)
             page += batch
             if get_time() > end_time:
                 break
         last_id = page[-1].id if page else None
         shards = [shard for shard in SHARDS if after_id < shard <= (last_id or SHARDS[-1])]
-        for start in range(0, len(shards), LISTING_CONCURRENCY):
-            await gather_all(*map(self._replicas.adopt_files, shards[start : start + LISTING_CONCURRENCY]))
+        await map_concurrently(self._replicas.adopt_files, shards, DISK_CONCURRENCY)
         return CheckPage(len(page), len(faulty_ids), last_id, faulty_ids)
+
+    async def _find_faulty_ids(self, batch: list[Replica]) -> list[str]:
+        """Hash the held replicas of `batch`, and return the IDs of those that now await repair."""
+
+        async def is_faulty(segment_id: str) -> bool:
+            is_good = await self._replicas.verify_replica(segment_id, from_disk=True)
+            return not is_good and self._replicas.index.get_state(segment_id) == ReplicaState.MISSING
+
+        small_ids = [replica.id for replica in batch if replica.size <= MAX_SMALL_SEGMENT_BYTES]
+        intact_ids = set(await self._replicas.read_small_replicas(small_ids) if small_ids else ())
+        other_ids = [item.id for item in batch if item.state == ReplicaState.HELD and item.id not in intact_ids]
+        return list(itertools.compress(other_ids, await map_concurrently(is_faulty, other_ids, DISK_CONCURRENCY)))
