@@ -75,3 +75,23 @@ took 0.6 to 0.8 s. Each row has 11 to 13 uploads.
 - The first reference was the hub's own rate with fewer clients, which hides whatever the hub wastes.
 - Three final runs were void because a host missed the benchmark's schedule. The one that lacked only 19 clients and
   5 sites had an upload p99 of 1.24 and 1.63 times idle, at 77% and 60% of plain TCP.
+
+## Slow uploads in the one-machine storm
+
+At 63edc52, the 40 MB upload's p99 was 1.5 to 5.5 times idle behind direct clients, and 10 to 13 times through sites.
+That looked like a regression from c3d90ab, but those three runs had shared a machine. Each half of this table is three
+alternating pairs on a 32-core machine, with `storm --hubs 3 --segments 20000 --missed 100 --duration 15` on tmpfs.
+
+| Slowest upload over idle | Commit | Direct, 40 MB | Sites, 40 MB | Sites, 100 kB |
+|---|---|---|---|---|
+| All processes on 8 cores (`benchmarks.scale`) | c3d90ab | 1.4, 1.0, 1.2 | 10.4, 7.5, 7.5 | 8.4, 9.9, 7.8 |
+| | 3e8e776 | 1.2, 1.1, 1.1 | 7.5, 8.7, 9.4 | 12.5, 22.1, 9.0 |
+| 8 cores reserved for hubs and uploads (`experiments.isolated_storm`) | c3d90ab | 3.0, 1.1, 1.4 | 16.0, 8.2, 5.4 | 20.3, 7.4, 9.0 |
+| | 3e8e776 | 0.9, 1.2, 1.1 | 5.0, 5.0, 5.1 | 6.6, 7.5, 4.8 |
+
+The host was busy during the first three of the last six runs, two of which were c3d90ab's.
+
+There is no regression for 40 MB. For 100 kB, the newer commit is slower in all three pairs on shared cores, but not on
+reserved ones. The guess that 190 sites and agents merely starve the hubs of CPU was partly wrong: with reserved cores, the
+slowest upload still took 0.60 to 0.78 s, and the sites received up to 1,177 MB/s. Only through sites is the second copy's hub
+loaded too, and only then do 40 sites reconnect. Neither cause has been tested.
