@@ -153,6 +153,59 @@ Five results needed a stronger test:
 - **R13** was caught only at the second and the fifth replacement. With 1.2 MB segments on the slow links, it is caught
   at the first.
 
+## Virtual machines, at 3e8e776
+
+    unshare --net python -m tests.faults.virtual_machines OUTPUT --kernel VMLINUZ
+
+One independent run had the checker, load, seed and schedule of [the run at 5ade9a6](#virtual-machines-at-5ade9a6). Its 217
+faults took 55 minutes: 132 power losses, 38 partitions (10 one-way), 34 pauses, 11 periods of slow disks and 2 replaced disks.
+
+**The checker found no violation** in 1,440 "saved" answers, 5,187 deliveries, 376 agent starts, 445 prune requests and 24,933
+listings. No node logged an error, and no power loss began a recovery. After the partitions of 421 s and 70 s, every node
+listed every saved segment within 9.1 s and 10.2 s.
+
+| `verify`, with a timeout of 120 s | First attempt | Second attempt |
+|---|---|---|
+| After the first replacement | 34 s: the hub was recovering | Passed in 37 s |
+| After the second | 53 s: the hub was recovering | Passed in 59 s |
+| At the end, without load | Passed within 56 s, including any retries | |
+
+The rebuilt hubs needed 56 s and 49 s to recover. The final `verify` covered only 175 segments of 1 MB; its time is unexplained.
+
+**Observation O9, saves were much slower than at 5ade9a6.** No promise bounds them, but it made this run a weaker test of P1.
+
+| | 5ade9a6 | 3e8e776 |
+|---|---|---|
+| "Saved" answers | 2,493 | 1,440 |
+| Timed saves: median, p99 and maximum | 6.4, 47 and 86 s | 16, 211 and 244 s |
+| Power losses that a new "saved" triggered, of 48 | 37 | 10 |
+| The same for both reachable hubs in the longer partition, of 12 | 2 | 0 |
+| Power losses within 0.5 s of any "saved" | 71 | 32 |
+| Power losses of exactly its holders within 1 s | 5 | 2 |
+
+In the longer partition, no agent saw a "saved" for 165 s, and then for 225 s. Both reachable hubs lost power every 30 to 35 s,
+and their syncs with each other timed out in between. No hub reported a full disk.
+
+The cause is unknown. All five runs since 44f4d87 and c1102f2 had fewer "saved" answers in their first four minutes: 169 to 245,
+against 300. The host's speed varies, but may not explain that. The guests' first boot took 16.7 s at 5ade9a6 and 18.8 s here,
+but only 12.8 s at eeaef46, which had 210 answers. Alternating runs of both commits would tell a regression from a slower host.
+
+**Review of the changes to `verify`.** A reading of the source found no record or replica that eeaef46 checked and 3e8e776
+skips, except records that arrive during the audit. It found two older gaps:
+
+- **A file without a row is counted, but not hashed.** A scrub page adopts such files after its reads. In the simulator, at both
+  commits, a running hub's replica was damaged and its row deleted. The scrubs, the audits and the count of copies then reported
+  no fault, with one intact copy. A second scrub found the damage.
+- **The comparison with a peer can be skipped silently.** If the chosen peer does not answer, or lacks a page's last record, that
+  page gets only the local check. This was read in the source, and not reproduced.
+
+Between 5ade9a6 and 3e8e776, the manual gained measurements, but no promise. The claims listed above as untested remain so, and
+the scrub now applies one of them, `scrub_rate`, to each batch. No test asserts that the `verify` command reports a damaged
+record or an unfinished audit.
+
+**Not covered:** segments of several blocks, a disk's volatile write cache, storage caps, restored backups, the loss of a site's
+disk, and damaged files or rows. So `verify` had no damage to find.
+
 ## Why `verify` was slow (O8)
 
 After the failure in the next section, the author of the fixes ran `--phase slow_disks --phase disk_replacements`, with
