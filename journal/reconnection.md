@@ -5,7 +5,7 @@ costs 35 ms, links stayed down for over 70 s ([observation O6](black-box-check.m
 happen on real processors?
 
 **Method.** Six hubs and 40 idle sites ran as processes on one 8-core machine. One hub, confined to one core, got SIGSTOP
-and later SIGCONT. Each row is one run.
+and later SIGCONT. Each row is one run. `python -m experiments.paused_hub SECONDS` repeats the method.
 
 | Pause | Until all 40 sites had synced with it again | The hub's CPU time meanwhile |
 |---|---|---|

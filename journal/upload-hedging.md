@@ -84,6 +84,7 @@ third of a save. For 1 MB it is twelve saves, although the site logs the hub as 
 unshare --net python -m experiments.upload_route.faults --site-megabits 4 --queue-seconds 5 small
 ```
 
+`--variant experiments.upload_route.segment_silence` selects the second rule below, with the review's two additions.
 One save of 1 MB takes 2.3 s on this link. Six to twelve runs shared an 8-core machine. In seconds:
 
 | Silence allowed after a failed sync | One save after a cut | 24 saves, 0.2 s queue | 24 saves, 5 s queue |
