@@ -84,6 +84,23 @@ def test_unreadable_replica_is_replaced(unreadable_inodes, detector):
     run_script(run_scenario, hub_count=2)
 
 
+@pytest.mark.parametrize("orphan_indexes", [[0], [1], [2], [0, 1, 2]])
+def test_scrub_hashes_the_files_that_it_adopts(orphan_indexes):
+    async def run_scenario(world):
+        segment_ids, hub = sorted(await world.save_segments(3)), world.hubs[0]
+        orphan_ids = [segment_ids[index] for index in orphan_indexes]
+        await asyncio.sleep(30)  # The checks that follow each upload have ended.
+        world.oracle.has_unrepaired_loss = True
+        for segment_id in orphan_ids:
+            inode = hub.disk.durable.names[segment_id]
+            inode.data = inode.data[::-1]
+        await hub.process.start_task(hub.node.replicas.index.delete_rows(orphan_ids))
+        page = await world.create_channel(hub).call(ScrubReplicas())
+        assert (page.checked_count, page.faulty_ids, page.next_page_token) == (3, orphan_ids, None)
+
+    run_script(run_scenario, hub_count=2)
+
+
 def test_last_copy_survives_a_transient_read_error(unreadable_inodes):
     async def run_scenario(world):
         (segment_id,) = await world.save_segments(1)

@@ -1,8 +1,8 @@
 """Rereads every replica at a limited rate, so that damage is found while the other copy is still good."""
 
 import asyncio
+import bisect
 import itertools
-from collections.abc import Iterator
 
 import msgspec
 
@@ -30,14 +30,10 @@ class _Progress(msgspec.Struct):
     time: float
 
 
-def _split_into_reads(replicas: list[Replica]) -> Iterator[list[Replica]]:
-    """Yield consecutive batches. Each ends at READ_BYTES, so two large files never compete for the disk."""
-    start = byte_count = 0
-    for stop, replica in enumerate(replicas, start=1):
-        byte_count += replica.size
-        if byte_count >= READ_BYTES or stop in (start + READ_REPLICA_COUNT, len(replicas)):
-            yield replicas[start:stop]
-            start, byte_count = stop, 0
+def _limit_bytes(replicas: list[Replica]) -> list[Replica]:
+    """End a batch with the replica that reaches READ_BYTES, so that two large files never compete for the disk."""
+    byte_counts = list(itertools.accumulate(replica.size for replica in replicas))
+    return replicas[: bisect.bisect_left(byte_counts, READ_BYTES) + 1]
 
 
 class Scrubber:
@@ -91,20 +87,27 @@ class Scrubber:
         return await self._scrub_page(validate_segment_id(request.page_token) if request.page_token else "")
 
     async def _scrub_page(self, after_id: str, rate_limiter: RateLimiter | None = None) -> CheckPage:
-        end_time = get_time() + PAGE_SECONDS
-        page: list[Replica] = []
-        faulty_ids = []
-        for batch in _split_into_reads(self._replicas.index.list_page(after_id, PAGE_REPLICA_COUNT)):
+        end_time, checked_count = get_time() + PAGE_SECONDS, 0
+        faulty_ids: list[str] = []
+        while batch := await self._list_batch(after_id):
             if rate_limiter:
                 await rate_limiter.consume(sum(replica.size + SEEK_COST_BYTES for replica in batch))
             faulty_ids += await self._find_faulty_ids(batch)
-            page += batch
-            if get_time() > end_time:
+            after_id, checked_count = batch[-1].id, checked_count + len(batch)
+            if checked_count >= PAGE_REPLICA_COUNT or get_time() > end_time:
                 break
-        last_id = page[-1].id if page else None
-        shards = [shard for shard in SHARDS if after_id < shard <= (last_id or SHARDS[-1])]
-        await map_concurrently(self._replicas.adopt_files, shards, DISK_CONCURRENCY)
-        return CheckPage(len(page), len(faulty_ids), last_id, faulty_ids)
+        return CheckPage(checked_count, len(faulty_ids), after_id if batch else None, faulty_ids)
+
+    async def _list_batch(self, after_id: str) -> list[Replica]:
+        """Return the next replicas to hash. Files are adopted first, or one could count as a copy without a hash."""
+        listed_id = after_id
+        while True:
+            batch = _limit_bytes(self._replicas.index.list_page(after_id, READ_REPLICA_COUNT))
+            last_id = batch[-1].id if batch else SHARDS[-1]
+            if not (shards := [shard for shard in SHARDS if listed_id < shard <= last_id]):
+                return batch
+            await map_concurrently(self._replicas.adopt_files, shards, DISK_CONCURRENCY)
+            listed_id = last_id
 
     async def _find_faulty_ids(self, batch: list[Replica]) -> list[str]:
         """Hash the held replicas of `batch`, and return the IDs of those that now await repair."""
