@@ -9,7 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from replayhub.client import verification
-from replayhub.client.network import NetworkClient
+from replayhub.client.network import HubConnection, NetworkClient
+from replayhub.errors import UnreachableError
+from replayhub.transport.messages.admin import AuditCatalog, CheckPage, ScrubReplicas
 from tests.harness import publish_saved, pull_segments, run_cli, wait_until
 
 
@@ -76,6 +78,25 @@ def test_verify_reports_a_damaged_replica_until_it_is_repaired(start_network):
     assert report["hubs"]["hub-2"]["replicas"]["faulty_ids"] == [segment_id]
     wait_until(lambda: network.run_admin_cli("verify", expected_exit_code=None).returncode == 0)
     assert path.read_bytes() == original_bytes
+
+
+@pytest.mark.parametrize("failing_type", [AuditCatalog, ScrubReplicas])
+def test_verify_reports_an_unfinished_check_and_damaged_records(start_network, monkeypatch, failing_type):
+    client, call_hub = NetworkClient.from_admin_kit(start_network(2, 0).admin_kit, 60), HubConnection.call
+    wait_until(lambda: not verification.verify_network(client, print).problems)
+
+    def call_faulty_hub(hub, request):
+        if hub.name == "hub-1" and isinstance(request, failing_type):
+            raise UnreachableError("It timed out.")
+        if hub.name == "hub-2" and isinstance(request, AuditCatalog):
+            return CheckPage(5, 2, None)
+        return call_hub(hub, request)
+
+    monkeypatch.setattr(HubConnection, "call", call_faulty_hub)
+    assert verification.verify_network(client, print).problems == [
+        "The audit of hub-1 did not finish. It timed out.",
+        "hub-2 found 2 damaged records. Verify again after its repair.",
+    ]
 
 
 def test_verify_reports_a_partition(start_network):

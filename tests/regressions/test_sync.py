@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from replayhub.errors import UnreachableError
-from replayhub.transport.messages.sync import GetRecords
+from replayhub.transport.messages.sync import GetRangeHashes, GetRecords
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 BATCH_COUNT = 4
@@ -136,3 +136,27 @@ def test_audit_repairs_rows_that_disagree_with_the_vector():
         assert not any(isinstance(message, GetRecords) for message in messages)
 
     run_script(run_scenario)
+
+
+def test_audit_compares_with_another_hub_when_the_first_fails():
+    async def run_scenario(world):
+        hub, failed_streams = world.hubs[1], set()
+        (segment_id,) = await world.save_segments(1)
+        await asyncio.sleep(30)  # The first background pass has ended.
+        expected_bodies = read_bodies(hub)
+        world.oracle.has_unrepaired_loss = True
+        (position,) = hub.node.catalog.look_up([segment_id]).adds[segment_id]
+        (body,) = hub.node.catalog.read_intact([position]).values()
+        altered_bodies = {position: body.replace(b"liver", b"aorta")}  # Stored with a valid checksum.
+        await hub.process.start_task(hub.node.catalog.restore_records(altered_bodies))
+
+        def fail_first_comparison(message):
+            if isinstance(message, GetRangeHashes) and message.stream not in failed_streams:
+                failed_streams.add(message.stream)
+                raise UnreachableError("The request was lost.")
+
+        world.observe_messages(fail_first_comparison)
+        assert await world.count_audit_faults(hub) == 1
+        assert read_bodies(hub) == expected_bodies
+
+    run_script(run_scenario, hub_count=3)

@@ -121,10 +121,9 @@ class CatalogAuditor:
             fault_count += len(positions) - len(bodies) + len(unindexed)
         if fault_count:
             await self.repair_damaged_rows()
-        if links := self._links.list_reachable():
-            dots = await self._find_differences(self._generator.choice(links), stream, (first, last))
-            for offset in range(0, len(dots), REPAIR_BATCH_SIZE):
-                fault_count += await self._resolve_differences(dots[offset : offset + REPAIR_BATCH_SIZE])
+        dots = await self._compare_with_any_hub(stream, (first, last))
+        for offset in range(0, len(dots), REPAIR_BATCH_SIZE):
+            fault_count += await self._resolve_differences(dots[offset : offset + REPAIR_BATCH_SIZE])
         if fault_count:
             logger.warning("The audit found %d faulty rows in stream %d from sequence %d.", fault_count, stream, first)
         return last - first + 1, fault_count
@@ -160,13 +159,23 @@ class CatalogAuditor:
         indexed = set(rows.search_index(self._catalog.database, [segment_id for segment_id, _ in entries]))
         return {position: bodies[position] for segment_id, position in entries if (segment_id, position) not in indexed}
 
-    async def _find_differences(self, link: HubLink, stream: int, root: Range) -> list[Dot]:
+    async def _compare_with_any_hub(self, stream: int, root: Range) -> list[Dot]:
+        failed_links: list[HubLink] = []
+        while links := [link for link in self._links.list_reachable() if link not in failed_links]:
+            link = self._generator.choice(links)
+            if (dots := await self._find_differences(link, stream, root)) is not None:
+                return dots
+            failed_links.append(link)
+        return []
+
+    async def _find_differences(self, link: HubLink, stream: int, root: Range) -> list[Dot] | None:
+        """Return None if the hub does not answer, or has not received all of `root` yet."""
         dots, level = [], [root]
         while level:
             request = GetRangeHashes(stream, level)
             remote_hashes = (await call_each([link], request)).get(link.name)
             if remote_hashes is None or len(remote_hashes) != len(level):
-                return []
+                return None
             pairs = zip(level, await compute_range_hashes(self._catalog, request), remote_hashes, strict=True)
             differing = [span for span, local_hash, remote_hash in pairs if local_hash != remote_hash]
             dots += [Dot(stream, first) for first, last in differing if first == last]
