@@ -64,3 +64,22 @@ An agent cannot know during a run what other hosts have saved. A channel between
 fail in the partitions that the benchmark should measure. Trusting the end of a pull would reward a system that lists
 segments late. Instead each agent pulls until it has everything *scheduled* 5 s before its round ended, which is a
 superset of what was *saved* by then, and the report selects the required deliveries afterwards.
+
+## Small saves with scarce CPU
+
+Three alternating pairs at 3e8e776 met a busy host in every run. In milliseconds:
+
+| Turnaround | Baseline | 3e8e776 |
+|---|---|---|
+| 40 MB, p50 | 557, 522, 486 | 453, 255, 242 |
+| 100 kB, p50 | 157, 97, 115 | 388, 1,578, 195 |
+| 100 kB, p99 | 458, 276, 436 | 1,344, 7,282, 1,184 |
+
+The first guess was that 44f4d87 hedges small uploads too soon under overload. Three pairs against 63edc52, which precedes it,
+did not support that. On a quiet host the p50 was 63 to 78 ms before and 59 to 64 ms after. Under `taskset -c 0-5`, it was 524
+to 698 ms before and 318 to 554 ms after.
+
+The same restriction reproduces the gap to the baseline without a busy host ([Performance](../docs/performance.md#against-the-baseline)).
+A whole run, with its start-up, took 160 to 165 s of CPU time against 127 to 141 s. The median save took 2.9 to 6.3 times as long,
+and the median hand-over about twice as long. So either the extra work saturates the cores, or a save now waits for the scheduler
+more often. Neither has been profiled.
