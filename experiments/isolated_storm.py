@@ -1,25 +1,14 @@
 """Runs the storm with 8 cores reserved for the hubs and the timed uploads. See journal/download-scheduling.md."""
 
-import contextlib
 import os
 from multiprocessing.context import SpawnProcess
 from unittest.mock import patch
 
+from benchmarks.peers.store import restrict_cores
 from benchmarks.scale.__main__ import run_benchmark
 from replayhub.deployment.local_network import LocalNode
 
 RESERVED_CORE_COUNT = 8
-
-
-@contextlib.contextmanager
-def restrict_cores(cores):
-    """Processes that start in this context inherit `cores`."""
-    previous_cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, cores)
-    try:
-        yield
-    finally:
-        os.sched_setaffinity(0, previous_cores)
 
 
 def run_isolated():
