@@ -91,6 +91,17 @@ A fourth pass covered the manual up to 5ade9a6. Its first four rows are the clai
 | Keepalives reveal a rebooted host before a call's timeout. | `transport/test_keepalive.py` |
 | The dashboard uses each site's newest report. | `monitoring/test_dashboard.py` |
 
+A fifth pass, at 4663f92, added that commit's claims, and older ones that had no row.
+
+| Claim | Test |
+|---|---|
+| `verify` hashes every replica, also a file without a row. | `simulation/test_disk_errors.py` |
+| `verify` compares records with another hub's, [with exceptions](#virtual-machines-at-4663f92). | `regressions/test_sync.py` |
+| `verify` reports damaged records and an unfinished check. | `cli/test_monitoring.py`, with mocked responses |
+| A site hashes a cached file again from the disk. | `store/test_cache.py`, `network/test_damage.py` |
+| A node accepts a setting of an unknown type. | `limits/test_sync_messages.py` |
+
+A search found no test of the one-hour lifetime of a cached file's verification, or of applying such a setting after an upgrade.
 No test checks the value of `scrub_rate`, the exit of a stop that hangs for 30 s, the 10-minute idle timeout,
 the close after 30 s of unanswered keepalives, the refusal of `HerReplayBuffer`, the systemd units, or XFS and Btrfs.
 Measured figures belong to the benchmarks. The docs omit that commands never use a proxy for 127.0.0.1 or localhost.
@@ -153,6 +164,46 @@ Five results needed a stronger test:
 - **R13** was caught only at the second and the fifth replacement. With 1.2 MB segments on the slow links, it is caught
   at the first.
 
+## Virtual machines, at 4663f92
+
+One independent run repeated the next section's command, load, seed and schedule after two fixes to `verify`. Its 217 faults
+took 49 minutes: 132 power losses, 38 partitions (10 one-way), 34 pauses, 11 periods of slow disks and 2 replaced disks.
+
+**The checker found no violation** in 1,658 "saved" answers, 5,887 deliveries, 385 agent starts, 455 prune requests and 25,576
+listings. No node logged an error, and no power loss began a recovery. After the partitions of 374 s and 70 s, every node
+listed every saved segment within 8.7 s and 5.2 s.
+
+| `verify`, with a timeout of 120 s | First attempt | Second attempt |
+|---|---|---|
+| After the first replacement | Passed in 32 s | |
+| After the second | 59 s: the hub was recovering | Passed in 61 s |
+| At the end, without load | Passed in 62 s | |
+
+**Slow.** The rebuilt hubs needed 26 s and 73 s to recover. The final `verify` covered only 197 segments of 1 MB; its time is
+still unexplained. Timed saves took 14 s at the median, 76 s at p99 and 118 s at most. The longest interval without a "saved"
+was 61 s, in the longer partition, and contained two power losses of both reachable hubs.
+
+**Weakly exercised.** A new "saved" triggered only 21 of the 48 power losses that wait for one, and 1 of the 12 in the longer
+partition. Of all 132, 51 came within 0.5 s of a "saved", and five hit exactly its holders within 1 s. The next section's list of
+what is not covered applies too, so `verify` had no damage to find.
+
+**Review of the fixes.** A reading of the diff found no new defect. Scripts in the simulator gave these results:
+
+| Damage | Condition | Result |
+|---|---|---|
+| A damaged replica without a row | The next section's script | The first scrub reports it. That gap is closed. |
+| A wrong record with a valid checksum | Three hubs | The audit reports and repairs it. |
+| The same | Three hubs that sync, but every `GetRangeHashes` fails | **No fault is reported, and the record stays wrong.** |
+| The same | Two hubs, no failed request | **No fault is reported, and the record stays wrong.** |
+
+- **The second gap is narrower, but open.** The audit now tries each reachable hub, for up to 10 s a request. If all fail,
+  `_compare_with_any_hub` returns no differences, and the page passes. The manual names only the case in which no hub has the
+  whole page. `verify` does not count such pages, so it is unknown whether this run had any.
+- **A tie is not reported.** This gap is older. `_resolve_differences` counts only the records that it repairs, and one peer
+  cannot outvote the local record. So two hubs whose records differ both pass.
+
+Both need damage that the record's checksum does not reveal.
+
 ## Virtual machines, at 3e8e776
 
     unshare --net python -m tests.faults.virtual_machines OUTPUT --kernel VMLINUZ
@@ -186,9 +237,19 @@ The rebuilt hubs needed 56 s and 49 s to recover. The final `verify` covered onl
 In the longer partition, no agent saw a "saved" for 165 s, and then for 225 s. Both reachable hubs lost power every 30 to 35 s,
 and their syncs with each other timed out in between. No hub reported a full disk.
 
-The cause is unknown. All five runs since 44f4d87 and c1102f2 had fewer "saved" answers in their first four minutes: 169 to 245,
+The cause was unknown at first. All five runs since 44f4d87 and c1102f2 had fewer "saved" answers in their first four minutes: 169 to 245,
 against 300. The host's speed varies, but may not explain that. The guests' first boot took 16.7 s at 5ade9a6 and 18.8 s here,
 but only 12.8 s at eeaef46, which had 210 answers. Alternating runs of both commits would tell a regression from a slower host.
+
+The code's author then ran three alternating pairs of `--phase slow_disks`, each stopped after 100 s of load:
+
+| "Saved" answers in the first 95 s | 5ade9a6 | 3e8e776 |
+|---|---|---|
+| Alternating runs | 67, 71 and 65 | 66, 66 and 81 |
+| The earlier full run | 108 | 78 |
+
+So the early slowdown came from the host, not the commit. The long partition was not compared. An independent recount of these
+histories, timed from the first publication, is within 2 of each count.
 
 **Review of the changes to `verify`.** A reading of the source found no record or replica that eeaef46 checked and 3e8e776
 skips, except records that arrive during the audit. It found two older gaps:
