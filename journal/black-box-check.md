@@ -202,7 +202,8 @@ what is not covered applies too, so `verify` had no damage to find.
 - **A tie is not reported.** This gap is older. `_resolve_differences` counts only the records that it repairs, and one peer
   cannot outvote the local record. So two hubs whose records differ both pass.
 
-Both need damage that the record's checksum does not reveal.
+Both need damage that the record's checksum does not reveal. After this run, `verify` was changed to report both cases as
+unconfirmed records. The schedule has not been repeated with that change.
 
 ## Virtual machines, at 3e8e776
 

@@ -89,13 +89,14 @@ def test_verify_reports_an_unfinished_check_and_damaged_records(start_network, m
         if hub.name == "hub-1" and isinstance(request, failing_type):
             raise UnreachableError("It timed out.")
         if hub.name == "hub-2" and isinstance(request, AuditCatalog):
-            return CheckPage(5, 2, None)
+            return CheckPage(5, 2, None, unconfirmed_count=1)
         return call_hub(hub, request)
 
     monkeypatch.setattr(HubConnection, "call", call_faulty_hub)
     assert verification.verify_network(client, print).problems == [
         "The audit of hub-1 did not finish. It timed out.",
         "hub-2 found 2 damaged records. Verify again after its repair.",
+        "hub-2 could not confirm 1 record: the other hubs did not answer, or they differ without a majority.",
     ]
 
 

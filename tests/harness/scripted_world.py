@@ -98,12 +98,15 @@ class ScriptedWorld(World):
     async def prune_segments(self, hub, segment_ids):
         await self.create_channel(hub).call(PruneSegments(segment_ids, "recalled"))
 
-    async def count_audit_faults(self, hub):
+    async def audit_catalog(self, hub):
         channel = self.create_channel(hub)
         pages = [await channel.call(AuditCatalog())]
         while pages[-1].next_page_token:
             pages.append(await channel.call(AuditCatalog(pages[-1].next_page_token)))
-        return sum(page.fault_count for page in pages)
+        return pages
+
+    async def count_audit_faults(self, hub):
+        return sum(page.fault_count for page in await self.audit_catalog(hub))
 
     async def wait_until(self, condition):
         async with asyncio.timeout(CONVERGENCE_SECONDS):

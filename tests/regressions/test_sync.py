@@ -138,17 +138,38 @@ def test_audit_repairs_rows_that_disagree_with_the_vector():
     run_script(run_scenario)
 
 
+async def alter_record(world, hub):
+    """Give `hub` a wrong record with a valid checksum, and return its earlier records."""
+    (segment_id,) = await world.save_segments(1)
+    await asyncio.sleep(30)  # The first background pass has ended.
+    original_bodies = read_bodies(hub)
+    world.oracle.has_unrepaired_loss = True
+    (position,) = hub.node.catalog.look_up([segment_id]).adds[segment_id]
+    (body,) = hub.node.catalog.read_intact([position]).values()
+    await hub.process.start_task(hub.node.catalog.restore_records({position: body.replace(b"liver", b"aorta")}))
+    return original_bodies
+
+
+@pytest.mark.parametrize(("hub_count", "failing_types"), [(2, ()), (3, GetRangeHashes), (3, GetRecords)])
+def test_audit_reports_a_record_that_it_cannot_confirm(hub_count, failing_types):
+    def fail_request(message):
+        if isinstance(message, failing_types):
+            raise UnreachableError("The request was lost.")
+
+    async def run_scenario(world):
+        await alter_record(world, world.hubs[1])
+        world.observe_messages(fail_request)
+        pages = await world.audit_catalog(world.hubs[1])
+        expected_count = sum(page.checked_count for page in pages) if failing_types is GetRangeHashes else 1
+        assert sum(page.unconfirmed_count for page in pages) == expected_count > 0
+
+    run_script(run_scenario, hub_count=hub_count)
+
+
 def test_audit_compares_with_another_hub_when_the_first_fails():
     async def run_scenario(world):
         hub, failed_streams = world.hubs[1], set()
-        (segment_id,) = await world.save_segments(1)
-        await asyncio.sleep(30)  # The first background pass has ended.
-        expected_bodies = read_bodies(hub)
-        world.oracle.has_unrepaired_loss = True
-        (position,) = hub.node.catalog.look_up([segment_id]).adds[segment_id]
-        (body,) = hub.node.catalog.read_intact([position]).values()
-        altered_bodies = {position: body.replace(b"liver", b"aorta")}  # Stored with a valid checksum.
-        await hub.process.start_task(hub.node.catalog.restore_records(altered_bodies))
+        expected_bodies = await alter_record(world, hub)
 
         def fail_first_comparison(message):
             if isinstance(message, GetRangeHashes) and message.stream not in failed_streams:

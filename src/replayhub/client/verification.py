@@ -25,6 +25,7 @@ class CheckTotals(msgspec.Struct):
     checked_count: int = 0
     fault_count: int = 0
     faulty_ids: list[str] = []  # At most MAX_EXAMPLE_COUNT.
+    unconfirmed_count: int = 0
 
 
 class HubAudit(msgspec.Struct):
@@ -46,6 +47,7 @@ def run_check(
     for page in iterate_pages(hub.call, request):
         totals.checked_count += page.checked_count
         totals.fault_count += page.fault_count
+        totals.unconfirmed_count += page.unconfirmed_count
         totals.faulty_ids += page.faulty_ids[: MAX_EXAMPLE_COUNT - len(totals.faulty_ids)]
         show_progress(f"{hub.name}: checked {format_count(totals.checked_count, noun)}")
     return totals
@@ -78,6 +80,11 @@ def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verifi
                 problems.append(
                     f"{name} found {format_count(totals.fault_count, noun)}. Verify again after its repair."
                 )
+        if unconfirmed_count := audit.records.unconfirmed_count:
+            problems.append(
+                f"{name} could not confirm {format_count(unconfirmed_count, 'record')}: "
+                "the other hubs did not answer, or they differ without a majority."
+            )
 
     copies = CheckTotals()
     try:  # After the scrubs, so that no damaged replica counts as a copy.

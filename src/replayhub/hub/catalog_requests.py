@@ -54,9 +54,10 @@ class CatalogRequests:
         start = auditor.find_next_page(Dot(*parse_page_token(request.page_token)) if request.page_token else None)
         if start is None:
             return CheckPage(0, 0, None)
-        record_count, fault_count = await auditor.audit_page(start)
+        record_count, fault_count, unconfirmed_count = await auditor.audit_page(start)
         following = auditor.find_page_after(start, record_count)
-        return CheckPage(record_count, fault_count, f"{following.stream}:{following.sequence}" if following else None)
+        next_page_token = f"{following.stream}:{following.sequence}" if following else None
+        return CheckPage(record_count, fault_count, next_page_token, unconfirmed_count=unconfirmed_count)
 
     async def handle_get_range_hashes(self, _principal: Principal, request: GetRangeHashes) -> list[bytes]:
         return await audit.compute_range_hashes(self._catalog, request)

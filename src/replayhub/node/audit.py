@@ -19,6 +19,7 @@ from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE, Dot, Kind, decode_add, decode_prune, get_kind
 from replayhub.catalog.validation import validate_body
 from replayhub.catalog.vectors import covers
+from replayhub.concurrency import RETRY_SECONDS
 from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.node.links import HubLink, HubLinks, call_each
 from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, RecordsResponse
@@ -85,7 +86,7 @@ class CatalogAuditor:
         await asyncio.sleep(FIRST_PASS_DELAY_SECONDS)
         start = self.find_next_page(None)
         while start:
-            record_count, _ = await self.audit_page(start)
+            record_count, _, _ = await self.audit_page(start)
             page_fraction = record_count / _count_records(start.stream, PAGE_ID_COUNT)
             start = self.find_page_after(start, record_count)
             await asyncio.sleep(max(MIN_PAGE_INTERVAL_SECONDS, page_fraction * FULL_PAGE_INTERVAL_SECONDS))
@@ -109,8 +110,8 @@ class CatalogAuditor:
         following = min((key for key in keys if key > after), default=None)
         return Dot(following[1], 1) if following else None
 
-    async def audit_page(self, start: Dot) -> tuple[int, int]:
-        """Audit and repair the page at `start`. Return the numbers of records checked and of faults found."""
+    async def audit_page(self, start: Dot) -> tuple[int, int, int]:
+        """Audit and repair the page at `start`. Return the numbers of checked, faulty and unconfirmed records."""
         stream, first = start
         last = min(self._catalog.vector.heads[stream], first + _count_records(stream, PAGE_ID_COUNT) - 1)
         fault_count = 0
@@ -122,11 +123,15 @@ class CatalogAuditor:
         if fault_count:
             await self.repair_damaged_rows()
         dots = await self._compare_with_any_hub(stream, (first, last))
-        for offset in range(0, len(dots), REPAIR_BATCH_SIZE):
-            fault_count += await self._resolve_differences(dots[offset : offset + REPAIR_BATCH_SIZE])
+        unconfirmed_count = last - first + 1 if dots is None else 0
+        while dots:
+            repaired_count, undecided_count = await self._resolve_differences(dots[:REPAIR_BATCH_SIZE])
+            fault_count += repaired_count
+            unconfirmed_count += undecided_count
+            del dots[:REPAIR_BATCH_SIZE]
         if fault_count:
             logger.warning("The audit found %d faulty rows in stream %d from sequence %d.", fault_count, stream, first)
-        return last - first + 1, fault_count
+        return last - first + 1, fault_count, unconfirmed_count
 
     async def repair_damaged_rows(self) -> None:
         """Replace a batch of the rows that failed their checksum, from the first hubs that have them."""
@@ -159,14 +164,17 @@ class CatalogAuditor:
         indexed = set(rows.search_index(self._catalog.database, [segment_id for segment_id, _ in entries]))
         return {position: bodies[position] for segment_id, position in entries if (segment_id, position) not in indexed}
 
-    async def _compare_with_any_hub(self, stream: int, root: Range) -> list[Dot]:
-        failed_links: list[HubLink] = []
-        while links := [link for link in self._links.list_reachable() if link not in failed_links]:
-            link = self._generator.choice(links)
-            if (dots := await self._find_differences(link, stream, root)) is not None:
-                return dots
-            failed_links.append(link)
-        return []
+    async def _compare_with_any_hub(self, stream: int, root: Range) -> list[Dot] | None:
+        """Return the dots that differ, or None if there are other hubs and no comparison with them succeeds."""
+        for _ in range(2):  # The newest records of `root` may still be on their way to the other hubs.
+            failed_links: list[HubLink] = []
+            while links := [link for link in self._links.list_reachable() if link not in failed_links]:
+                link = self._generator.choice(links)
+                if (dots := await self._find_differences(link, stream, root)) is not None:
+                    return dots
+                failed_links.append(link)
+            await asyncio.sleep(RETRY_SECONDS if failed_links else 0)
+        return None if list(self._links) else []
 
     async def _find_differences(self, link: HubLink, stream: int, root: Range) -> list[Dot] | None:
         """Return None if the hub does not answer, or has not received all of `root` yet."""
@@ -182,15 +190,17 @@ class CatalogAuditor:
             level = [child for first, last in differing if first < last for child in _split_range(first, last)]
         return dots
 
-    async def _resolve_differences(self, dots: list[Dot]) -> int:
-        """Restore the records at `dots` that are wrong here, and return their number.
+    async def _resolve_differences(self, dots: list[Dot]) -> tuple[int, int]:
+        """Restore the records at `dots` that are wrong here. Return their number, and that of the undecided ones.
 
         A hub's gap never removes a local add: the prune behind it arrives by sync. A hub's add fills a local gap
         unless a prune explains that gap. So nodes whose prunes differ for a moment need no agreement to be audited.
         """
         votes: dict[int, Counter[bytes]] = {}
+        undecided_dots = set(dots)
         for response in await _fetch_records(self._links.list_reachable(), dots):
             for dot, body in response.bodies:
+                undecided_dots.discard(dot)
                 if body:
                     votes.setdefault(self._catalog.get_position(dot), Counter())[body] += 1
         repairs: rows.Bodies = {}
@@ -198,13 +208,15 @@ class CatalogAuditor:
             body, vote_count = votes[position].most_common(1)[0]
             if local_body:
                 is_wrong = vote_count > votes[position][local_body] + 1
+                if vote_count == votes[position][local_body] + 1:  # A tie with this node's own vote.
+                    undecided_dots.add(self._catalog.get_dot(position))
             else:
                 is_add = self._catalog.get_kind_at(position) == Kind.ADD
                 is_wrong = not (is_add and self._catalog.look_up([decode_add(body).id]).prunes)
             if is_wrong:
                 repairs[position] = body
         await self._catalog.restore_records(repairs)
-        return len(repairs)
+        return len(repairs), len(undecided_dots)
 
 
 async def _fetch_records(links: list[HubLink], dots: list[Dot]) -> list[RecordsResponse]:

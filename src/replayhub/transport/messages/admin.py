@@ -63,6 +63,7 @@ class CheckPage(msgspec.Struct):
     fault_count: int
     next_page_token: str | None
     faulty_ids: list[str] = []
+    unconfirmed_count: int = 0  # Records that no other hub compared, or on which the hubs differ without a majority.
 
 
 class AuditCatalog(Request[CheckPage]):
