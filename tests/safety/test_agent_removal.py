@@ -25,6 +25,7 @@ def test_removal_fences_the_process_and_keeps_what_was_handed(start_network):
     run_cli("agent", "remove", "reader", "--kit", kit, input_text="y\n")
     for hub in network.hubs:  # Retention reads these reports.
         channel = network.create_site_channel(site, hub)
+        wait_until(lambda channel=channel: channel.call(GetSiteReport()) is not None)
         wait_until(lambda channel=channel: list(channel.call(GetSiteReport()).committed_cursors) == ["writer"])
     site.restart()
     for operation in (reader.commit, lambda: list(reader.pull()), lambda: reader.load_state_dict(state)):
