@@ -196,10 +196,10 @@ what is not covered applies too, so `verify` had no damage to find.
 | The same | Three hubs that sync, but every `GetRangeHashes` fails | **No fault is reported, and the record stays wrong.** |
 | The same | Two hubs, no failed request | **No fault is reported, and the record stays wrong.** |
 
-- **The second gap is narrower, but open.** The audit now tries each reachable hub, for up to 10 s a request. If all fail,
+- **The second gap was narrower, but open at this commit.** The audit now tries each reachable hub, for up to 10 s a request. If all fail,
   `_compare_with_any_hub` returns no differences, and the page passes. The manual names only the case in which no hub has the
   whole page. `verify` does not count such pages, so it is unknown whether this run had any.
-- **A tie is not reported.** This gap is older. `_resolve_differences` counts only the records that it repairs, and one peer
+- **A tie was not reported at this commit.** This gap is older. `_resolve_differences` counts only the records that it repairs, and one peer
   cannot outvote the local record. So two hubs whose records differ both pass.
 
 Both need damage that the record's checksum does not reveal. After this run, `verify` was changed to report both cases as

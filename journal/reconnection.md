@@ -6,6 +6,7 @@ happen on real processors?
 
 **Method.** Six hubs and 40 idle sites ran as processes on one 8-core machine. One hub, confined to one core, got SIGSTOP
 and later SIGCONT. Each row is one run. `python -m experiments.paused_hub SECONDS` repeats the method.
+Beside another experiment, it gave 5.6 s after a pause of 30 s.
 
 | Pause | Until all 40 sites had synced with it again | The hub's CPU time meanwhile |
 |---|---|---|
