@@ -4,7 +4,7 @@ import zlib
 import pytest
 
 from replayhub.catalog.bitmap import BitMap64
-from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
+from replayhub.catalog.dot_sets import DotSet, PullFilter, export_dot_set, import_dot_set
 from replayhub.errors import InvalidCheckpointError
 from tests.catalog.helpers import create_add, get_id, merge_records, open_catalog
 from tests.harness.coroutines import run_async
@@ -32,7 +32,7 @@ async def test_members_survive_storage_and_export_to_other_stream_numbers(seed):
         for _ in range(20):
             positions = BitMap64(generator.sample(list(source.add_positions), generator.randrange(12)))
             tasks = generator.sample(TASKS, generator.randrange(3)) or None
-            dot_set = DotSet.deserialize(dot_set.with_positions(positions, tasks).serialize())
+            dot_set = DotSet.deserialize(dot_set.with_positions(positions, PullFilter.from_names(tasks)).serialize())
             expected |= {(source.get_dot(position), task) for position in positions for task in tasks or TASKS}
             imported, is_covered = import_dot_set(target, export_dot_set(source, dot_set))
             assert is_covered

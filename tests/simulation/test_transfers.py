@@ -19,7 +19,7 @@ from replayhub.node.links import HubLink
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.segment.encoding import encode_segment
 from replayhub.site.mirror import CatalogMirror
-from replayhub.site.prefetch import Prefetcher
+from replayhub.site.prefetch import Job, Prefetcher
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
 from replayhub.transport.messages.base import Upload
@@ -237,8 +237,8 @@ async def test_pings_overlap_unless_a_slow_transfer_is_progressing(fault, expect
 @run_simulated
 async def test_slow_pull_waits_only_for_the_uploads_of_its_round(size, upload_start_time, expected):
     node = Mock(throughput=ThroughputMonitor(), fetcher=AsyncMock())
-    prefetcher = Prefetcher(node, None, None, SimpleNamespace(changed=Signal(), entries={}), None)
-    prefetcher.request_download(0, SimpleNamespace(id=SEGMENT.id, size=size))
+    prefetcher = Prefetcher(node, None, Mock(), None, SimpleNamespace(changed=Signal(), entries={}), None)
+    prefetcher.request_downloads("agent", [Job(0, SimpleNamespace(id=SEGMENT.id, size=size))])
     await prefetcher.serve_demand(lambda max_start_time: upload_start_time < max_start_time)
     _, should_suspend = node.fetcher.fetch_segment.call_args.args
     assert should_suspend() == expected

@@ -2,51 +2,83 @@
 
 import itertools
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
 from replayhub.catalog.bitmap import BitMap64
-from replayhub.catalog.records import Kind, SequenceNumber, StreamId, get_kind
+from replayhub.catalog.records import Add, Kind, SequenceNumber, StreamId, get_kind
 from replayhub.catalog.view import CatalogView
-from replayhub.errors import InvalidCheckpointError
-from replayhub.names import Name
+from replayhub.errors import InvalidCheckpointError, LimitExceededError
+from replayhub.names import MAX_NAME_LENGTH
 
+MAX_FILTER_PAIR_COUNT = 1024
 MAX_PORTABLE_BYTES = 16 * 1024 * 1024
 MAX_PORTABLE_LIST_LENGTH = 2**18  # Of streams, and of tasks. An empty list takes 1 byte encoded, and 64 decoded.
+
+
+def _create_filter_key(task: str | None, site: str | None) -> str:
+    return (task or "") + (f"/{site}" if site else "")
+
+
+class PullFilter(NamedTuple):
+    """None stands for every task, or every site."""
+
+    tasks: frozenset[str] | None = None
+    sites: frozenset[str] | None = None
+
+    @classmethod
+    def from_names(cls, tasks: Sequence[str] | None, sites: Sequence[str] | None = None) -> "PullFilter":
+        if (pair_count := len(set(tasks or ())) * len(set(sites or ()))) > MAX_FILTER_PAIR_COUNT:
+            raise LimitExceededError(f"tasks and sites form {pair_count} pairs; the limit is {MAX_FILTER_PAIR_COUNT}.")
+        return cls(None if tasks is None else frozenset(tasks), None if sites is None else frozenset(sites))
+
+    def matches(self, add: Add) -> bool:
+        return (self.tasks is None or add.task in self.tasks) and (self.sites is None or add.site in self.sites)
+
+    def list_keys(self) -> list[str]:
+        tasks, sites = ([""] if names is None else sorted(names) for names in self)
+        return [_create_filter_key(task, site) for task in tasks for site in sites if task or site]
 
 
 @dataclass(frozen=True)
 class DotSet:
     """An immutable set of adds, by local position.
 
-    An add is a member if its position is in `any_task`, or in the entry of `by_task` for its task. Such an entry may
-    include positions of other tasks, which mean nothing there. So the set of an agent that filters by task is a few
-    long runs, a watermark for each task, instead of one bit for each segment.
+    An add is a member if its position is in `any_task`, or in the entry of `by_task` for "TASK", "TASK/SITE" or
+    "/SITE". Such an entry may include positions of other tasks and sites, which mean nothing there. So the set of an
+    agent that filters is a few long runs, a watermark for each key, instead of one bit for each segment.
     """
 
     any_task: BitMap64 = field(default_factory=BitMap64)
     by_task: dict[str, BitMap64] = field(default_factory=dict)
 
-    def contains_any(self, positions: Iterable[int], task: str) -> bool:
-        task_positions = self.by_task.get(task, ())
-        return any(position in self.any_task or position in task_positions for position in positions)
+    def contains_any(self, positions: Iterable[int], task: str, site: str | None = None) -> bool:
+        keys = (task, _create_filter_key(task, site), _create_filter_key(None, site)) if self.by_task else ()
+        bitmaps = [self.any_task, *(self.by_task[key] for key in keys if key in self.by_task)]
+        return any(position in bitmap for position in positions for bitmap in bitmaps)
 
-    def get_covered(self, tasks: Sequence[str] | None) -> BitMap64:
-        """Return the positions that are members whichever of `tasks` they have. None stands for every task."""
-        if not tasks:
+    def contains_segment(self, adds: Mapping[int, Add]) -> bool:
+        """Return whether any add of one segment is a member. Different sites may have published it."""
+        return any(self.contains_any([position], add.task, add.site) for position, add in adds.items())
+
+    def get_covered(self, pull_filter: PullFilter) -> BitMap64:
+        """Return the positions that are members if they match `pull_filter`."""
+        if not (keys := pull_filter.list_keys()):
             return self.any_task
-        return self.any_task | BitMap64.intersection(*(self.by_task.get(task, BitMap64()) for task in tasks))
+        return self.any_task | BitMap64.intersection(*(self.by_task.get(key, BitMap64()) for key in keys))
 
     def get_scanned(self) -> BitMap64:
         """Return the positions that are members for at least one task."""
         return self.any_task.union(*self.by_task.values())
 
-    def with_positions(self, positions: BitMap64, tasks: Sequence[str] | None) -> "DotSet":
-        """Return this set plus those of `positions` that have one of `tasks`. None stands for every task."""
-        return self | (DotSet(positions) if tasks is None else DotSet(by_task=dict.fromkeys(tasks, positions)))
+    def with_positions(self, positions: BitMap64, pull_filter: PullFilter) -> "DotSet":
+        """Return this set plus those of `positions` that match `pull_filter`."""
+        if pull_filter == PullFilter():
+            return self | DotSet(positions)
+        return self | DotSet(by_task=dict.fromkeys(pull_filter.list_keys(), positions))
 
     def without_positions(self, positions: BitMap64) -> "DotSet":
         return DotSet(self.any_task - positions, {task: members - positions for task, members in self.by_task.items()})
@@ -72,6 +104,7 @@ class DotSet:
         return cls(BitMap64.deserialize(any_task), {task: BitMap64.deserialize(item) for task, item in by_task.items()})
 
 
+_FilterKey = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._/-]+\Z", max_length=2 * MAX_NAME_LENGTH + 1)]
 _RunLengths = Annotated[list[list[SequenceNumber]], msgspec.Meta(max_length=MAX_PORTABLE_LIST_LENGTH)]
 """For each stream, the alternating lengths of the absent and present sequences."""
 
@@ -80,7 +113,7 @@ class _PortableDotSet(msgspec.Struct, array_like=True):
     version: Literal[1]
     streams: list[StreamId]
     any_task: _RunLengths
-    by_task: Annotated[dict[Name, msgspec.Raw], msgspec.Meta(max_length=MAX_PORTABLE_LIST_LENGTH)]  # `_RunLengths`.
+    by_task: Annotated[dict[_FilterKey, msgspec.Raw], msgspec.Meta(max_length=MAX_PORTABLE_LIST_LENGTH)]  # Runs.
 
 
 def export_dot_set(catalog: CatalogView, dot_set: DotSet) -> bytes:

@@ -1,15 +1,17 @@
 """Hands segments to agents, each at most once as unseen (P3, R14)."""
 
 import asyncio
+import functools
 from dataclasses import replace
 
 from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.dot_sets import PullFilter
 from replayhub.catalog.records import Add
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError
 from replayhub.node.base import Node
 from replayhub.site.cursors import Cursor, CursorStore, Session
-from replayhub.site.outbox import Outbox
+from replayhub.site.needs import AgentNeeds
 from replayhub.site.prefetch import RETRY_SECONDS, Prefetcher
 from replayhub.site.pull_scan import Candidate, PullScan
 from replayhub.site.recovery import is_registered
@@ -29,13 +31,14 @@ def create_delivery(cache: SegmentCache, entry: SegmentEntry, *, is_redelivered:
 
 class Deliverer:
     def __init__(
-        self, node: Node, cursors: CursorStore, sessions: Sessions, prefetcher: Prefetcher, outbox: Outbox
+        self, node: Node, cursors: CursorStore, sessions: Sessions, prefetcher: Prefetcher, needs: AgentNeeds
     ) -> None:
         self._node = node
         self._cursors = cursors
         self._sessions = sessions
         self._prefetcher = prefetcher
-        self._outbox = outbox
+        self._needs = needs
+        self._create_scan = functools.partial(PullScan, node.catalog, node.cache, prefetcher, needs)
         self._scans: dict[str, tuple[Pull, PullScan]] = {}  # The first request and state of each agent's latest pull.
 
     async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
@@ -59,28 +62,28 @@ class Deliverer:
                 scan.retry_deferred()
 
     def _get_scan(self, cursor: Cursor, request: Pull) -> PullScan:
-        first_request, scan = self._scans.get(request.agent, (None, None))
-        if first_request and scan and first_request.session == request.session:
-            if request.pull_number < first_request.pull_number:
-                raise ConflictError(f"Pull {request.pull_number} ended when pull {first_request.pull_number} began.")
-            if (request.pull_number, request.tasks) == (first_request.pull_number, first_request.tasks):
-                return scan
-        scan = self._create_scan(cursor, request.tasks)
+        pull_filter = PullFilter.from_names(request.tasks, request.sites)
+        first, previous = self._scans.get(request.agent, (None, None))
+        if first and previous and first.session == request.session:
+            if request.pull_number < first.pull_number:
+                raise ConflictError(f"Pull {request.pull_number} ended when pull {first.pull_number} began.")
+            if (request.pull_number, pull_filter, request.order) == (first.pull_number, previous.filter, first.order):
+                return previous
+        is_skipping = request.order == "newest" and previous is not None and previous.is_skipping
+        self._needs.record_pull(request.agent, pull_filter, request.order, is_skipping=is_skipping)
+        scan = self._create_scan(cursor, pull_filter, request.order, previous)
         self._scans[request.agent] = request, scan
         return scan
-
-    def _create_scan(self, cursor: Cursor, tasks: list[str] | None) -> PullScan:
-        return PullScan(self._node, self._prefetcher, self._outbox.find_published, cursor, tasks)
 
     async def _deliver_batch(
         self, cursor: Cursor, request: Pull, scan: PullScan, batch: dict[str, Candidate]
     ) -> list[Delivery]:
-        flags = {key: cursor.handed.contains_any(item.positions, item.add.task) for key, item in batch.items()}
+        flags = {key: cursor.handed.contains_segment(item.adds) for key, item in batch.items()}
         positions = scan.skipped | BitMap64([position for item in batch.values() for position in item.positions])
         cursor = replace(
             cursor,
-            handed=cursor.handed.with_positions(positions, scan.tasks),
-            delivered=cursor.delivered.with_positions(positions, scan.tasks),
+            handed=cursor.handed.with_positions(positions, scan.filter),
+            delivered=cursor.delivered.with_positions(positions, scan.filter),
             last_pull_time=self._node.environment.get_wall_time(),
         )
         if batch:
@@ -108,5 +111,5 @@ class Deliverer:
         cursor, _ = self._sessions.get_session(request)
         first_request, scan = self._scans.get(request.agent, (None, None))
         if not (first_request and scan and first_request.session == request.session):
-            scan = self._create_scan(cursor, request.tasks)
+            scan = self._create_scan(cursor, PullFilter.from_names(request.tasks, request.sites))
         return scan.count_pending(cursor)

@@ -1,7 +1,6 @@
 """Decides which segments the site downloads, and in which order: those that a pull waits for, then new ones."""
 
 import asyncio
-import contextlib
 import logging
 import math
 from collections.abc import Callable, Sequence
@@ -16,6 +15,7 @@ from replayhub.node.progress import SLOW_TRANSFER_SECONDS
 from replayhub.site.balanced_queue import BalancedQueue
 from replayhub.site.cursors import CursorStore
 from replayhub.site.mirror import CatalogMirror
+from replayhub.site.needs import AgentNeeds
 from replayhub.site.outbox import Outbox
 
 logger = logging.getLogger(__name__)
@@ -28,7 +28,6 @@ RESUME_COUNT_PER_STREAM = 256
 PREFETCH_ATTEMPT_COUNT = 4
 RETRY_SECONDS = 0.5
 OWN_UPLOAD_WAIT_SECONDS = 2.0
-ACTIVE_AGENT_SECONDS = 1800.0
 
 
 class Job(NamedTuple):
@@ -39,7 +38,13 @@ class Job(NamedTuple):
 
 class Prefetcher:
     def __init__(
-        self, node: Node, cursors: CursorStore, mirror: CatalogMirror, outbox: Outbox, tasks: Sequence[str] | None
+        self,
+        node: Node,
+        cursors: CursorStore,
+        needs: AgentNeeds,
+        mirror: CatalogMirror,
+        outbox: Outbox,
+        tasks: Sequence[str] | None,
     ) -> None:
         self.fetched_positions = BitMap64()  # A hint at what the cache holds, with which a pull finds it first.
         self.download_ended = Signal()
@@ -47,20 +52,24 @@ class Prefetcher:
         self._node = node
         self._catalog = node.catalog
         self._cursors = cursors
+        self._needs = needs
         self._mirror = mirror
         self._outbox = outbox
         self._tasks = tasks
-        self._demands: dict[str, Job] = {}
+        self._demands: dict[str, list[Job]] = {}  # By agent, in round-robin order.
         self._active_demands: set[str] = set()
         self._retry_times: dict[str, float] = {}
         self._scanned: BitMap64 | None = None
         self._queued = Signal()
-        node.cache.is_needed = self._is_needed
+        node.cache.find_readers = needs.find_needing_agents
 
-    def request_download(self, position: int, add: Add) -> None:
-        if add.id not in self._active_demands:
-            self._demands[add.id] = Job(position, add)
+    def request_downloads(self, agent_name: str, jobs: list[Job]) -> None:
+        """Replace the downloads that the pull of an agent is waiting for."""
+        if jobs := [job for job in jobs if job.add.id not in self._active_demands]:
+            self._demands[agent_name] = jobs
             self._queued.notify()
+        else:
+            self._demands.pop(agent_name, None)
 
     def has_failed_recently(self, segment_id: str) -> bool:
         return segment_id in self._retry_times and get_time() < self._retry_times[segment_id]
@@ -90,7 +99,10 @@ class Prefetcher:
     async def serve_demand(self, has_slow_upload: Callable[[float], bool]) -> None:
         """Download for a pull. A slow download waits for the uploads of its round; later ones cannot starve it."""
         await self._queued.wait_until(lambda: self._demands)
-        job = self._demands.pop(segment_id := next(iter(self._demands)))
+        job, *other_jobs = self._demands.pop(agent_name := next(iter(self._demands)))
+        self.request_downloads(agent_name, other_jobs)
+        if (segment_id := job.add.id) in self._active_demands:
+            return
         self._active_demands.add(segment_id)
         is_slow = self._node.throughput.estimate_seconds(job.add.size) > SLOW_TRANSFER_SECONDS
         max_start_time = get_time() + SLOW_TRANSFER_SECONDS
@@ -101,10 +113,12 @@ class Prefetcher:
 
     async def prefetch_next(self, has_slow_upload: Callable[[float], bool]) -> None:
         await self._queued.wait_until(lambda: self.queue)
-        if not self._mirror.rank_hubs() or not self._node.cache.has_space_for(self.queue.peek().add.size):
-            await asyncio.sleep(RETRY_SECONDS)  # Evicting an unread segment would only mean downloading it twice.
+        if not self._mirror.rank_hubs():
+            await asyncio.sleep(RETRY_SECONDS)
             return
-        job = self.queue.pop()
+        job = self.queue.pop(newest=self._needs.get_prefetch_order() == "newest")
+        if not self._is_worth_prefetching(job.add):
+            return  # A pull downloads it if it is needed after all. Waiting would block the other jobs.
         is_finished = await self._download(job, lambda: has_slow_upload(math.inf))
         if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
             await asyncio.sleep(RETRY_SECONDS)
@@ -128,14 +142,8 @@ class Prefetcher:
         finally:
             self.download_ended.notify()
 
-    def _is_needed(self, segment_id: str) -> bool:
-        """Return whether an agent that pulled recently has yet to be handed the segment."""
-        with contextlib.suppress(ReplayHubError):
-            if adds := self._catalog.look_up([segment_id]).adds.get(segment_id):
-                task = next(iter(adds.values())).task
-                earliest_time = self._node.environment.get_wall_time() - ACTIVE_AGENT_SECONDS
-                return any(
-                    (cursor.last_pull_time or 0) > earliest_time and not cursor.delivered.contains_any(adds, task)
-                    for cursor in self._cursors.by_agent.values()
-                )
-        return False
+    def _is_worth_prefetching(self, add: Add) -> bool:
+        agent_names = self._needs.find_needing_agents(add.id)
+        if not agent_names and self._needs.has_skipping_agent():
+            return False
+        return self._node.cache.has_space_for(add.size, agent_names)

@@ -1,16 +1,22 @@
 """The state of one pull: it finds an agent's unlearned segments in bounded memory, cached ones first."""
 
+import heapq
 import itertools
-from collections.abc import Callable, Iterable, Sequence
+import math
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.dot_sets import PullFilter
 from replayhub.catalog.records import Add
 from replayhub.catalog.rows import create_position, split_position
-from replayhub.node.base import Node
-from replayhub.site.balanced_queue import BalancedQueue
+from replayhub.catalog.view import CatalogView
+from replayhub.site.balanced_queue import RoundRobin
 from replayhub.site.cursors import Cursor
-from replayhub.site.prefetch import Prefetcher
+from replayhub.site.needs import AgentNeeds
+from replayhub.site.prefetch import Job, Prefetcher
+from replayhub.store.cache import SegmentCache
+from replayhub.transport.messages.agent import PullOrder
 
 WINDOW_SIZE = 1024
 MAX_LOOKAHEAD_COUNT = 32
@@ -20,7 +26,11 @@ EXACT_PENDING_COUNT = 10_000
 
 class Candidate(NamedTuple):
     add: Add
-    positions: list[int]  # Of all adds of the segment.
+    adds: dict[int, Add]  # All adds of the segment, by position.
+
+    @property
+    def positions(self) -> list[int]:
+        return list(self.adds)
 
 
 class PullScan:
@@ -28,18 +38,27 @@ class PullScan:
 
     def __init__(
         self,
-        node: Node,
+        catalog: CatalogView,
+        cache: SegmentCache,
         prefetcher: Prefetcher,
-        find_published: Callable[[str, Iterable[str]], set[str]],
+        needs: AgentNeeds,
         cursor: Cursor,
-        tasks: Sequence[str] | None,
+        pull_filter: PullFilter,
+        order: PullOrder = "oldest",
+        previous: "PullScan | None" = None,
     ) -> None:
-        self.tasks = tasks
-        self.skipped = BitMap64()  # Positions that need no delivery under `tasks`, and are not in the cursor yet.
-        self._node = node
+        self.filter = pull_filter
+        self.skipped = BitMap64()  # Positions that need no delivery under `filter`, and are not in the cursor yet.
+        self._catalog = catalog
+        self._cache = cache
         self._prefetcher = prefetcher
-        self._find_published = find_published
-        self._unexamined = node.catalog.add_positions - cursor.delivered.get_covered(tasks)
+        self._needs = needs
+        self._agent_name = cursor.agent
+        self._is_newest_first = order == "newest"
+        self._round_robin: RoundRobin = previous._round_robin if previous else RoundRobin()
+        self._listed: BitMap64 = catalog.add_positions.copy()
+        self._arrived = self._listed - previous._listed if previous else self._listed  # Since the previous pull.
+        self._unexamined = self._listed - cursor.delivered.get_covered(pull_filter)
         self._window: dict[str, Candidate] = {}  # In delivery order.
         self._deferred = BitMap64()  # R17: their download failed. They wait here, so that they block nothing else.
 
@@ -47,89 +66,117 @@ class PullScan:
     def is_finished(self) -> bool:
         return not (self._unexamined or self._window or self._deferred)
 
+    @property
+    def is_skipping(self) -> bool:
+        """Whether it left new segments behind, which the next arrivals will precede."""
+        return self._is_newest_first and self._arrived.intersect(self._get_remaining())
+
     def examine_next(self, cursor: Cursor) -> bool:
         """Move a bounded number of positions into the window. Return False if there was nothing to do."""
-        positions = (self._unexamined & self._prefetcher.fetched_positions)[:WINDOW_SIZE]
+        positions = BitMap64()
+        if not self._is_newest_first:
+            positions = (self._unexamined & self._prefetcher.fetched_positions)[:WINDOW_SIZE]
         if not positions and len(self._window) < WINDOW_SIZE // 2:
-            positions = _take_from_each_stream(self._unexamined, WINDOW_SIZE)
+            positions = self._take_newest() if self._is_newest_first else _take_oldest(self._unexamined)
         if not positions:
             return False
         candidates, skipped = self._classify_positions(cursor, positions)
         self.skipped |= skipped
         self._unexamined -= skipped
         for segment_id, candidate in candidates.items():
-            if len(self._window) < WINDOW_SIZE or segment_id in self._node.cache:
+            if len(self._window) < WINDOW_SIZE or self._is_newest_first or segment_id in self._cache:
                 self._window[segment_id] = candidate
                 self._unexamined -= BitMap64(candidate.positions)
             else:
                 self._prefetcher.fetched_positions -= BitMap64(candidate.positions)
-        queue: BalancedQueue[tuple[str, Candidate]] = BalancedQueue()
-        for item in sorted(self._window.items(), key=lambda item: item[1].add.time):
-            queue.push(item[1].add.task, item[1].add.site, item)
-        self._window = dict(queue.drain())
+        by_time = sorted(
+            self._window.values(), key=lambda item: (item.add.time, item.positions), reverse=self._is_newest_first
+        )
+        self._window = {
+            item.add.id: item for item in self._round_robin.interleave_groups(by_time, lambda item: item.add)
+        }
         return True
+
+    def _take_newest(self) -> BitMap64:
+        """Merge the ends of all streams by time."""
+
+        def generate_descending(indexes: range) -> Iterator[tuple[float, int]]:
+            page_size = 1  # Most streams are old, and supply nothing.
+            while indexes:
+                page = [self._unexamined[index] for index in indexes[-page_size:]]
+                adds = self._catalog.read_adds(page)
+                yield from ((adds[item].time if item in adds else math.inf, item) for item in reversed(page))
+                indexes, page_size = indexes[:-page_size], 2 * page_size
+
+        streams = map(generate_descending, _split_by_stream(self._unexamined))
+        newest = itertools.islice(heapq.merge(*streams, reverse=True), WINDOW_SIZE)
+        return BitMap64([position for _, position in newest])
 
     def _classify_positions(self, cursor: Cursor, positions: BitMap64) -> tuple[dict[str, Candidate], BitMap64]:
         """Return the segments at `positions` that the agent must be handed, and the remaining positions."""
-        adds = self._node.catalog.read_adds(list(positions))
-        selected = {position: add for position, add in adds.items() if self.tasks is None or add.task in self.tasks}
-        adds_by_id = self._node.catalog.look_up(add.id for add in selected.values()).adds
+        adds = self._catalog.read_adds(list(positions))
+        selected = {position: add for position, add in adds.items() if self.filter.matches(add)}
+        adds_by_id = self._catalog.look_up(add.id for add in selected.values()).adds
         for position, add in selected.items():  # A lost index entry must not make the pull skip a segment.
             adds_by_id.setdefault(add.id, {})[position] = add
-        published_ids = self._find_published(cursor.agent, adds_by_id)
         candidates = {}
-        for segment_id, segment_adds in adds_by_id.items():
-            add = next(iter(segment_adds.values()))
-            is_own = segment_id in published_ids or any(
-                other.agent == cursor.agent and other.site == self._node.name for other in segment_adds.values()
-            )
-            # R14: one dot of a segment stands for all of them, so a duplicate add causes no second delivery.
-            if not (is_own or segment_id in cursor.rejections or cursor.delivered.contains_any(segment_adds, add.task)):
-                candidates[segment_id] = Candidate(add, list(segment_adds))
+        for segment_id in self._needs.select_needed(cursor, adds_by_id):
+            first_add = min(filter(self.filter.matches, adds_by_id[segment_id].values()), key=lambda add: add.time)
+            candidates[segment_id] = Candidate(first_add, adds_by_id[segment_id])
         needed = BitMap64([position for candidate in candidates.values() for position in candidate.positions])
         return candidates, positions - needed
 
     def list_ready(self, limit: int) -> dict[str, Candidate]:
         """Return the first candidates whose verified bytes are cached. A pruned segment never is (R8)."""
-        ready = (item for item in self._window.items() if self._node.cache.is_ready(item[0]))
+        select = itertools.takewhile if self._is_newest_first else filter  # Old cached segments must not overtake.
+        ready = select(lambda item: self._cache.is_ready(item[0]), self._window.items())
         return dict(itertools.islice(ready, limit))
 
     def mark_delivered(self, segment_ids: Iterable[str]) -> None:
         self.skipped = BitMap64()
         for segment_id in segment_ids:
-            del self._window[segment_id]
+            self._round_robin.record_delivery(self._window.pop(segment_id).add)
 
     def request_downloads(self, limit: int) -> None:
         """Defer the candidates whose download has failed, and request the next ones, as far as the cache allows."""
         for segment_id in list(filter(self._prefetcher.has_failed_recently, self._window)):
             self._deferred.update(self._window.pop(segment_id).positions)
-        remaining_bytes = self._node.cache.get_capacity_bytes() * LOOKAHEAD_CACHE_FRACTION
-        uncached = (candidate for key, candidate in self._window.items() if not self._node.cache.is_ready(key))
+        jobs, remaining_bytes = [], self._cache.get_capacity_bytes() * LOOKAHEAD_CACHE_FRACTION
+        upcoming = itertools.islice(self._window.items(), limit if self._is_newest_first else None)
+        uncached = (candidate for key, candidate in upcoming if not self._cache.is_ready(key))
         for candidate in itertools.islice(uncached, min(limit, MAX_LOOKAHEAD_COUNT)):
-            self._prefetcher.request_download(candidate.positions[0], candidate.add)
+            jobs.append(Job(candidate.positions[0], candidate.add))
             remaining_bytes -= candidate.add.size
             if remaining_bytes <= 0:
-                return
+                break
+        self._prefetcher.request_downloads(self._agent_name, jobs)
 
     def retry_deferred(self) -> None:
         if not self._unexamined:
             self._unexamined, self._deferred = self._deferred, BitMap64()
 
     def count_pending(self, cursor: Cursor) -> int:
-        window_positions = BitMap64([candidate.positions[0] for candidate in self._window.values()])
-        positions = self._unexamined | self._deferred | window_positions
+        positions = self._get_remaining()
         candidates, _ = self._classify_positions(cursor, positions[:EXACT_PENDING_COUNT])
         return len(candidates) + max(0, len(positions) - EXACT_PENDING_COUNT)
 
+    def _get_remaining(self) -> BitMap64:
+        return self._unexamined | self._deferred | BitMap64([item.positions[0] for item in self._window.values()])
 
-def _take_from_each_stream(positions: BitMap64, count: int) -> BitMap64:
-    """Return about `count` of `positions`: the oldest of each stream, so that every hub's sites are represented."""
-    if len(positions) <= count:
-        return positions.copy()
+
+def _split_by_stream(positions: BitMap64) -> list[range]:
+    """Return the indexes into `positions` of each stream."""
     starts = [0]
-    while (first := next(positions.iter_equal_or_larger(starts[-1]), None)) is not None:
-        starts.append(create_position(split_position(first)[0] + 1, 0))
-    share = max(1, count // (len(starts) - 1))
-    return BitMap64(
-        [item for start in starts for item in itertools.islice(positions.iter_equal_or_larger(start), share)]
-    )
+    while starts[-1] < len(positions):
+        next_stream_number = split_position(positions[starts[-1]])[0] + 1
+        starts.append(positions.rank(create_position(next_stream_number, 0)))
+    return [range(start, stop) for start, stop in itertools.pairwise(starts)]
+
+
+def _take_oldest(positions: BitMap64) -> BitMap64:
+    """Return about WINDOW_SIZE of `positions`: the oldest of each stream, so that every hub's sites are represented."""
+    if len(positions) <= WINDOW_SIZE:
+        return positions.copy()
+    streams = _split_by_stream(positions)
+    share = max(1, WINDOW_SIZE // len(streams))
+    return BitMap64([positions[index] for indexes in streams for index in indexes[:share]])

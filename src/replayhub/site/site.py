@@ -21,6 +21,7 @@ from replayhub.site.delivery import Deliverer
 from replayhub.site.discards import Discarder
 from replayhub.site.egress import Egress
 from replayhub.site.mirror import CatalogMirror
+from replayhub.site.needs import AgentNeeds
 from replayhub.site.outbox import Outbox
 from replayhub.site.outbox_listing import OutboxListing
 from replayhub.site.prune_feed import list_prunes
@@ -64,8 +65,11 @@ class Site(Node):
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.cursors = CursorStore(self.database)
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
-        self.prefetcher = prefetch.Prefetcher(self, self.cursors, self.mirror, self.outbox, options.prefetch_tasks)
-        self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, self.outbox)
+        needs = AgentNeeds(self.name, self.catalog, self.cursors.by_agent, self.outbox.find_published)
+        self.prefetcher = prefetch.Prefetcher(
+            self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
+        )
+        self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)
         self.discarder = Discarder(self, self.outbox, self.egress, self.reporter)

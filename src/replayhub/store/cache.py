@@ -21,7 +21,7 @@ from replayhub.store.volume import SHARDS, DiskError, FileStatus, Volume
 logger = logging.getLogger(__name__)
 
 MAX_ENTRY_COUNT = 100_000
-EVICTION_CANDIDATE_COUNT = 64
+EVICTION_CANDIDATE_COUNT = 16
 DELETION_BATCH_SIZE = 256
 VERIFICATION_LIFETIME_SECONDS = 3600.0
 READ_BACK_DELAY_SECONDS = 2.0  # The read-back forces a disk write, which should not compete with the download.
@@ -40,7 +40,7 @@ class SegmentCache:
     ) -> None:
         self.files = files
         self.get_capacity_bytes = get_capacity_bytes
-        self.is_needed: Callable[[str], bool] = lambda _segment_id: False  # Such entries are evicted last.
+        self.find_readers: Callable[[str], set[str]] = lambda _segment_id: set()  # Who has yet to read an entry.
         self.used_bytes = 0
         self._volume = files.volume
         self._check_not_pruned = check_not_pruned
@@ -144,17 +144,17 @@ class SegmentCache:
             if segment_id in self._entries:
                 self._discard_file(segment_id)
 
-    def has_space_for(self, size: int) -> bool:
-        """Return whether `size` bytes fit without the eviction of a needed entry."""
+    def has_space_for(self, size: int, readers: set[str]) -> bool:
+        """Return False if `size` bytes would displace only entries that all `readers` must then download again."""
         if self._get_excess_bytes(size) <= 0:
             return True
-        return any(not self.is_needed(segment_id) for segment_id in self._list_eviction_candidates())
+        return any(not others or readers - others for _, others in self._generate_eviction_candidates())
 
     async def reclaim_space(self, size: int, extra_disk_bytes: int = 0) -> None:
         """Evict entries until `size` bytes fit in the cache, and `extra_disk_bytes` more on its disk."""
         excess_bytes = self._get_excess_bytes(size, extra_disk_bytes)
-        while excess_bytes > 0 and (candidates := self._list_eviction_candidates()):
-            victim = next(itertools.filterfalse(self.is_needed, candidates), candidates[0])
+        while excess_bytes > 0 and (candidates := list(self._generate_eviction_candidates())):
+            victim, _ = min(candidates, key=lambda candidate: len(candidate[1]))
             excess_bytes -= self._entries[victim].status.size
             self._discard_file(victim)
         await self._delete_batch()
@@ -181,9 +181,14 @@ class SegmentCache:
         over_disk = size + extra_disk_bytes + CATALOG_RESERVE_BYTES - self.files.get_spare_bytes()
         return max(over_capacity, over_disk, len(self._entries) - MAX_ENTRY_COUNT)
 
-    def _list_eviction_candidates(self) -> list[str]:
+    def _generate_eviction_candidates(self) -> Iterator[tuple[str, set[str]]]:
+        """Yield the least recently used entries with their readers, up to the first that has none."""
         unpinned = (segment_id for segment_id in self._entries if segment_id not in self._pin_counts)
-        return list(itertools.islice(unpinned, EVICTION_CANDIDATE_COUNT))
+        for segment_id in list(itertools.islice(unpinned, EVICTION_CANDIDATE_COUNT)):
+            yield segment_id, (readers := self.find_readers(segment_id))
+            if not readers:
+                return
+            self._entries.move_to_end(segment_id)  # Otherwise, unread entries would hide all later ones.
 
     def _insert_entry(self, segment_id: str, *, is_verified: bool) -> None:
         try:

@@ -12,6 +12,7 @@ MAX_PULL_BATCH_SIZE = 512
 MAX_START_COUNT = 10_000
 
 Start = Literal["all", "now"] | Annotated[int, msgspec.Meta(ge=0, le=MAX_START_COUNT)]
+PullOrder = Literal["oldest", "newest"]
 PublicationStatus = Literal["queued", "saved", "pruned", "unknown"]
 
 
@@ -77,12 +78,15 @@ class Pull(SessionRequest[PullBatch]):
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_PULL_BATCH_SIZE)] = MAX_PULL_BATCH_SIZE
     tasks: Names | None = None
     wait_seconds: WaitSeconds = 0.0
+    sites: Names | None = None
+    order: PullOrder = "oldest"  # Within each task and site.
 
 
 class CountPending(SessionRequest[int]):
     """Asks how many segments the latest pull has not delivered. Above 10,000 the count is an upper bound."""
 
     tasks: Names | None = None  # Those of the pull, in case the site has restarted since.
+    sites: Names | None = None
 
 
 class CreateCheckpoint(SessionRequest[Checkpoint]):
