@@ -48,7 +48,7 @@ class ReplicaStore:
         # The size expires, because a hub that is not accepting gets no smaller request that would replace it.
         is_recent = get_time() - self._last_request_time < REQUEST_SIZE_LIFETIME_SECONDS
         expected_bytes = min(self._last_requested_bytes, TYPICAL_SEGMENT_BYTES) if is_recent else 1
-        return self.is_active and self._get_spare_bytes() >= expected_bytes
+        return self.is_active and self.get_spare_bytes() >= expected_bytes
 
     @property
     def is_empty(self) -> bool:
@@ -61,7 +61,7 @@ class ReplicaStore:
             return None
         return self._storage_cap - self.index.get_stored_bytes() - self._reserved_bytes
 
-    def _get_spare_bytes(self) -> int:
+    def get_spare_bytes(self) -> int:
         disk_bytes = self._files.get_spare_bytes() + self._node.cache.used_bytes
         cap_bytes = self.get_bytes_under_cap()
         return disk_bytes if cap_bytes is None else min(disk_bytes, cap_bytes)
@@ -69,7 +69,7 @@ class ReplicaStore:
     def _check_space(self, size: int) -> None:
         self._check_active()
         self._last_requested_bytes, self._last_request_time = size, get_time()
-        if size > self._get_spare_bytes():
+        if size > self.get_spare_bytes():
             # R10: a full hub refuses. It never prunes to admit a transfer.
             raise StorageFullError(f"Hub {self._node.name} has no space for {size} bytes on its disk or under its cap.")
 
@@ -246,6 +246,12 @@ class ReplicaStore:
         async with self._locks.hold(*segment_ids):
             replicas = self.index.get_replicas(segment_ids)
             await self.index.delete_rows(replica.id for replica in replicas if replica.state == ReplicaState.MISSING)
+
+    async def exclude_pruned(self, replicas: list[Replica]) -> list[Replica]:
+        """Return the `replicas` that are not pruned, and queue the deletion of the others."""
+        prunes = self._node.catalog.look_up(replica.id for replica in replicas).prunes
+        await self.index.set_state(prunes, ReplicaState.PRUNED)
+        return [replica for replica in replicas if replica.id not in prunes]
 
     async def delete_pruned(self) -> None:
         """Wait for pruned replicas, and delete one batch of them."""

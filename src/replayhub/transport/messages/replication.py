@@ -16,6 +16,12 @@ class Holdings(msgspec.Struct):
     hub: HubState
     held_ids: list[str]
     nonce: int | None = None
+    # The remaining fields answer a survey only.
+    retiring_ids: list[str] = []  # Replicas that do not count, because the hub is leaving or evicting them.
+    cached_ids: list[str] = []
+    failed_ids: list[str] = []  # Replicas that the hub has repeatedly failed to obtain.
+    spare_bytes: int = 2**63 - 1
+    unreachable_hubs: list[str] = []
 
 
 class SurveyReplicas(Request[Holdings]):
@@ -37,6 +43,16 @@ class AcquireReplicas(Request[Empty]):
 
     segments: Annotated[list[Upload], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
     deferrable: Annotated[list[Upload], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)] = []  # These have two copies.
+    copy_count: Count = 1  # The replicas that each of `segments` has now. The hub serves the lowest count first.
+
+
+class ListUnavailableSegments(Request[dict[str, bool]]):
+    """Asks for the next segments, by ID, of which the hub finds no copy on any hub that answers.
+
+    A segment's value is true if it is lost: every member has answered. An empty response ends the list.
+    """
+
+    after_id: SegmentId | None = None
 
 
 class ReadSmallReplicas(Request[dict[str, bytes]]):

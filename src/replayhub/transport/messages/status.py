@@ -9,6 +9,7 @@ from replayhub.names import Name
 from replayhub.transport.messages.base import Names, Request
 
 MAX_REPORT_AGE_SECONDS = 300.0
+MAX_NAMED_LOST_COUNT = 20
 
 NodeState = Literal["starting", "recovering", "ready", "leaving", "drained"]
 Timestamp = Annotated[float, msgspec.Meta(ge=0, le=1e12)]  # Excludes NaN and infinity, whose age cannot be displayed.
@@ -75,11 +76,13 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     replica_count: int
     replica_bytes: int
     storage_cap: int | None
-    under_replicated_count: int  # Replicas without a confirmed second copy on a reachable hub.
+    under_replicated_count: int  # This hub's segments without two confirmed, reachable copies, except lost ones.
     repair_backlog_count: int
     pending_record_count: int
     sync_lag: dict[str, int]  # For each peer, the records that it was last seen to lack.
     sites: list[ReportedSite]  # For operators only.
+    lost_count: int = 0  # Segments that this hub should hold, and of which no member has a copy.
+    lost_ids: list[str] = []  # The first MAX_NAMED_LOST_COUNT of them.
 
     def estimate_seconds_until_full(self) -> float | None:
         """Assume that the hub keeps its share of the output. Return None if its disk will not fill."""

@@ -27,6 +27,8 @@ class HubState(msgspec.Struct, frozen=True):
     is_accepting: bool  # It has space for replicas, and is not leaving.
     has_peer: bool
     is_drained: bool = False  # R13: it holds no replica, and two remaining members hold all its records.
+    unavailable_count: Count = 0  # The length of its `ListUnavailableSegments`.
+    lost_count: Count = 0  # The lost ones among those.
 
 
 class SyncResponse(msgspec.Struct, omit_defaults=True):
