@@ -3,10 +3,12 @@
 import contextlib
 import functools
 import os
+import queue
 import socket
 import ssl
 import urllib.parse
 import urllib.request
+from collections import deque
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, cast
@@ -14,7 +16,7 @@ from typing import Any, cast
 import msgspec
 import urllib3
 
-from replayhub.errors import ConfigurationError, UnreachableError
+from replayhub.errors import ConfigurationError, ReplayHubError, UnreachableError
 from replayhub.store.volume import Chunk
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.base import (
@@ -32,6 +34,7 @@ from replayhub.transport.responses import decode_error, decode_response
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS
 
 DOWNLOAD_CHUNK_BYTES = 1024 * 1024
+MAX_IDLE_CONNECTION_COUNT = 32  # To one node.
 
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -51,20 +54,43 @@ class _TlsSocket(ssl.SSLSocket):
             raise BrokenPipeError from error
 
 
+class _ConnectionQueue(queue.SimpleQueue[Any]):
+    """An interrupt can leave the lock of urllib3's `LifoQueue` held, and the pool's finalizer would wait for it."""
+
+    def __init__(self, _max_size: int) -> None:
+        super().__init__()
+
+
+class _ConnectionPool(urllib3.HTTPSConnectionPool):
+    QueueCls = cast("Any", _ConnectionQueue)
+
+
 @functools.lru_cache(maxsize=64)
-def _get_pool(_process_id: int, ca_certificate: str, proxy_url: str | None) -> urllib3.PoolManager:
-    """Return this process's connections. A forked child must not use its parent's TLS sessions."""
+def _get_tls_context(_process_id: int, ca_certificate: str) -> ssl.SSLContext:
     try:
         context = ssl.create_default_context(cadata=ca_certificate)
     except (ssl.SSLError, TypeError) as error:
         raise ConfigurationError("The kit's ca_certificate is not a PEM certificate. Copy the kit again.") from error
     context.sslsocket_class = _TlsSocket
-    options: dict[str, Any] = {"maxsize": 32, "ssl_context": context, "socket_options": _SOCKET_OPTIONS}
+    return context
+
+
+@functools.lru_cache(maxsize=256)
+def _get_idle_pools(_context: ssl.SSLContext, _proxy_url: str | None, _url: str) -> deque[urllib3.PoolManager]:
+    """Return the unused pools, each of one connection."""
+    return deque(maxlen=MAX_IDLE_CONNECTION_COUNT)
+
+
+def _create_pool(context: ssl.SSLContext, proxy_url: str | None) -> urllib3.PoolManager:
+    options: dict[str, Any] = {"ssl_context": context, "socket_options": _SOCKET_OPTIONS}
     if proxy_url is None:
-        return urllib3.PoolManager(num_pools=64, **options)
-    credentials = urllib3.util.parse_url(proxy_url).auth
-    headers = urllib3.make_headers(proxy_basic_auth=credentials and urllib.parse.unquote(credentials))
-    return urllib3.ProxyManager(proxy_url, num_pools=64, proxy_headers=headers, **options)
+        pool = urllib3.PoolManager(**options)
+    else:
+        credentials = urllib3.util.parse_url(proxy_url).auth
+        headers = urllib3.make_headers(proxy_basic_auth=credentials and urllib.parse.unquote(credentials))
+        pool = urllib3.ProxyManager(proxy_url, proxy_headers=headers, **options)
+    pool.pool_classes_by_scheme = {"https": _ConnectionPool}
+    return pool
 
 
 @dataclass(frozen=True)
@@ -105,26 +131,46 @@ class BlockingChannel:
         return proxy_url and normalize_proxy_url(proxy_url, "HTTPS_PROXY")
 
     @contextlib.contextmanager
+    def _acquire_pool(self) -> Iterator[urllib3.PoolManager]:
+        """Give one request the exclusive use of a pool, and discard the pool after an unexpected exception.
+
+        An interrupt can stop urllib3 at any instruction, so no other request may share a lock or connection with it.
+        """
+        context = _get_tls_context(os.getpid(), self.kit.ca_certificate)  # A forked child needs its own connections.
+        proxy_url = self._get_proxy_url()
+        idle_pools = _get_idle_pools(context, proxy_url, self.url)
+        try:
+            pool = idle_pools.pop()
+        except IndexError:
+            pool = _create_pool(context, proxy_url)
+        try:
+            yield pool
+        except ReplayHubError:
+            idle_pools.append(pool)
+            raise
+        idle_pools.append(pool)
+
+    @contextlib.contextmanager
     def _open_response(
         self, method: str, path: str, headers: dict[str, str], body: object, timeout_seconds: float
     ) -> Iterator[urllib3.BaseHTTPResponse]:
-        pool = _get_pool(os.getpid(), self.kit.ca_certificate, self._get_proxy_url())
         try:
-            response = pool.urlopen(
-                method,
-                self.url + path,
-                body=body,
-                headers={"authorization": f"Bearer {self.kit.token}", "accept": MSGPACK_TYPE, **headers},
-                timeout=timeout_seconds,
-                retries=False,
-                redirect=False,
-                preload_content=False,
-            )
-            try:
-                yield response
-            finally:
-                response.close()  # Closes the connection only if the body was not read to its end.
-                response.release_conn()
+            with self._acquire_pool() as pool:
+                response = pool.urlopen(
+                    method,
+                    self.url + path,
+                    body=body,
+                    headers={"authorization": f"Bearer {self.kit.token}", "accept": MSGPACK_TYPE, **headers},
+                    timeout=timeout_seconds,
+                    retries=False,
+                    redirect=False,
+                    preload_content=False,
+                )
+                try:
+                    yield response
+                finally:
+                    response.close()  # Closes the connection only if the body was not read to its end.
+                    response.release_conn()
         except urllib3.exceptions.HTTPError as error:
             if error.args and isinstance(cause := error.args[0], ssl.SSLCertVerificationError):
                 raise ConfigurationError(
