@@ -16,7 +16,6 @@ from replayhub import Agent
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNetwork, reserve_ports
 from replayhub.deployment.provision import provision_network
-from replayhub.store.cache import READ_BACK_DELAY_SECONDS
 from replayhub.units import parse_duration, parse_size
 
 PULL_COUNT = 5
@@ -63,7 +62,6 @@ def main(hub_count: int, segment_bytes: int, segment_count: int, interval_second
             if len(segments) != segment_count:
                 raise click.ClickException(f"A pull yielded {len(segments)} of {segment_count} segments.")
             segments.clear()
-            time.sleep(READ_BACK_DELAY_SECONDS)  # Until the site's read-back, an agent hashes a file itself.
     click.echo(" ".join(f"{name}={1000 * statistics.median(values):.1f}" for name, values in samples.items()))
 
 

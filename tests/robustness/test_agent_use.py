@@ -5,6 +5,9 @@ import inspect
 import itertools
 import json
 import math
+import mmap
+import re
+import resource
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,7 +15,7 @@ from pathlib import Path
 import pytest
 
 from replayhub.client import pull
-from replayhub.client.segments import MIN_MAPPED_BYTES
+from replayhub.client.resident_memory import MIN_MAPPED_BYTES
 from replayhub.errors import NotFoundError, UnavailableError
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.agent import CountPending, GetReceipts
@@ -20,6 +23,7 @@ from tests.harness import Network, create_arrays, get_sorted_ids, publish_saved,
 
 SEGMENT_COUNT = 100
 THREAD_COUNT = 4
+CAP_IPC_LOCK = 14
 
 
 @pytest.fixture(scope="module")
@@ -42,6 +46,12 @@ def run_before_request(monkeypatch, request_type, action):
         return send_request(channel, request, *arguments)
 
     monkeypatch.setattr(BlockingChannel, "call", intercept_request)
+
+
+def get_lock_limit_bytes():
+    capabilities = int(re.search(r"CapEff:\s+(\w+)", Path("/proc/self/status").read_text())[1], 16)
+    limit_bytes, _ = resource.getrlimit(resource.RLIMIT_MEMLOCK)
+    return math.inf if capabilities >> CAP_IPC_LOCK & 1 or limit_bytes == resource.RLIM_INFINITY else limit_bytes
 
 
 def raise_interrupt():
@@ -121,7 +131,9 @@ def test_mapped_segments_hold_no_descriptors_and_are_unmapped(network):
     gc.collect()
     descriptor_count, mapping_count = len(list(Path("/proc/self/fd").iterdir())), count_mappings()
     arrays = [segment.arrays for _ in range(50) for segment in reader.sample_segments(SEGMENT_COUNT)]
-    assert count_mappings() >= len(arrays) - SEGMENT_COUNT  # The first read of an unverified file is a download.
+    # The first read of an unverified file is a download, and files beyond RLIMIT_MEMLOCK are copied.
+    lockable_count = get_lock_limit_bytes() / (MIN_MAPPED_BYTES + mmap.PAGESIZE) - 1
+    assert count_mappings() >= min(len(arrays) - SEGMENT_COUNT, lockable_count)
     assert len(list(Path("/proc/self/fd").iterdir())) <= descriptor_count + 1
     del arrays
     assert count_mappings() == mapping_count

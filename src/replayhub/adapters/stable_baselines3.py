@@ -2,17 +2,24 @@
 
 Those buffers are rings of the shape (step, environment, ...). Segments have the columns `observation`, `action`,
 `reward`, `next_observation`, `terminated` and `truncated`, with each environment's rows contiguous and in time order.
+A segment has the actions that the environment executed. The library stores those of a `Box` space scaled to [-1, 1].
 """
 
 from collections.abc import Iterable, Iterator, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
+from blake3 import blake3
+from gymnasium import spaces
 from numpy.typing import NDArray
 from stable_baselines3 import HerReplayBuffer
 from stable_baselines3.common.buffers import ReplayBuffer
 
+from replayhub.client.agent import Agent
 from replayhub.client.arguments import validate_count
+from replayhub.client.interrupts import run_uninterrupted
+from replayhub.client.segments import Segment
 from replayhub.errors import InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
 from replayhub.segment.header import NAME_SEPARATOR
@@ -21,6 +28,8 @@ from replayhub.segment.header import NAME_SEPARATOR
 # index, and has been overwritten once they differ.
 IMPORT_ATTRIBUTE = "replayhub_imported_steps"
 COMPARED_STEP_COUNT = 16
+# By index, the segment ID and the digest of each imported step. A step with another digest has been overwritten.
+ORIGIN_ATTRIBUTE = "replayhub_step_origins"
 
 
 def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: bool = False) -> dict[str, Any]:
@@ -42,6 +51,9 @@ def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: 
     columns = {
         name: storage[steps].swapaxes(0, 1).reshape(row_count, *shape) for name, storage, shape in _list_columns(buffer)
     }
+    if isinstance(space := buffer.action_space, spaces.Box):  # The arithmetic of the policy's `unscale_action`.
+        actions = space.low + 0.5 * (columns["action"] + 1.0) * (space.high - space.low)
+        columns["action"] = actions.astype(buffer.actions.dtype)
     is_done = buffer.dones[steps].T.astype(bool)
     terminated = is_done & (buffer.timeouts[steps].T == 0)
     is_done[:, -1] = True
@@ -49,30 +61,82 @@ def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: 
     return nest_columns(columns.items())
 
 
-def import_transitions(buffer: ReplayBuffer, arrays: Mapping[str, Any]) -> None:
+def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]) -> None:
     """Append the rows of `arrays`. If they do not fit the buffer's spaces, raise InvalidSegmentError without effect.
 
-    The first rows are repeated up to a multiple of `n_envs`. A full buffer overwrites its oldest rows.
+    Pass a `Segment`, so that `remove_pruned` can find its rows. The first rows are repeated up to a multiple of
+    `n_envs`. A full buffer overwrites its oldest rows.
     """
     _check_supported(buffer)
-    columns = dict(flatten_columns(arrays))
-    row_count = _validate_columns(buffer, columns)
+    segment_id, source = (arrays.id, arrays.arrays) if isinstance(arrays, Segment) else (None, arrays)
+    try:
+        columns = _convert_columns(buffer, dict(flatten_columns(source)))
+    except InvalidSegmentError as error:
+        raise InvalidSegmentError(f"Cannot import {arrays if segment_id else 'the arrays'}. {error}") from None
+    row_count = len(columns["reward"])
     step_count = -(-row_count // buffer.n_envs)
     rows = (np.arange(step_count * buffer.n_envs) % row_count).reshape(buffer.n_envs, -1).T[-buffer.buffer_size :]
-    steps = np.arange(buffer.pos, buffer.pos + len(rows)) % buffer.buffer_size
-    # Wherever the next row belongs to another episode, a timeout keeps n-step returns from crossing into it.
-    if buffer.size():
-        buffer.timeouts[buffer.pos - 1, buffer.dones[buffer.pos - 1] == 0] = 1
-        buffer.dones[buffer.pos - 1] = 1
-    terminated = columns["terminated"][rows].astype(bool)
-    is_done = terminated | columns["truncated"][rows].astype(bool) | (rows == row_count - 1)
+    steps = (np.arange(buffer.pos, buffer.pos + len(rows)) % buffer.buffer_size).tolist()
+    terminated = columns["terminated"][rows]
+    is_done = terminated | columns["truncated"][rows] | (rows == row_count - 1)
     is_done[-1] = True
-    buffer.dones[steps], buffer.timeouts[steps] = is_done, is_done & ~terminated
-    for name, storage, _ in _list_columns(buffer):
-        storage[steps] = columns[name][rows].reshape(len(rows), *storage.shape[1:])
-    buffer.full |= buffer.pos + len(rows) >= buffer.buffer_size
-    buffer.pos = (buffer.pos + len(rows)) % buffer.buffer_size
-    setattr(buffer, IMPORT_ATTRIBUTE, _copy_steps(buffer, steps[-COMPARED_STEP_COUNT:].tolist()))
+    values = [columns[name][rows].reshape(len(rows), *storage.shape[1:]) for name, storage, _ in _list_columns(buffer)]
+    indexed_steps = list(enumerate(steps))
+    origins = {step: (segment_id, _hash_step(values, index)) for index, step in indexed_steps if segment_id}
+    last_steps = {step: _copy_step(values, index) for index, step in indexed_steps[-COMPARED_STEP_COUNT:]}
+    if buffer.size():
+        _truncate_episodes(buffer, [buffer.pos - 1])
+    run_uninterrupted(
+        *_prepare_writes(buffer, steps, [*values, is_done, is_done & ~terminated]),
+        partial(vars(buffer).setdefault(ORIGIN_ATTRIBUTE, {}).update, origins),
+        partial(setattr, buffer, IMPORT_ATTRIBUTE, last_steps),
+        partial(setattr, buffer, "full", buffer.full or buffer.pos + len(rows) >= buffer.buffer_size),
+        partial(setattr, buffer, "pos", (buffer.pos + len(rows)) % buffer.buffer_size),
+    )
+
+
+def remove_pruned(buffer: ReplayBuffer, agent: Agent) -> None:
+    """Remove the rows of each imported `Segment` that is pruned, or that `agent` has rejected."""
+    _check_supported(buffer)
+    origins: dict[int, tuple[str, bytes]] = getattr(buffer, ORIGIN_ATTRIBUTE, {})
+    if not (excluded_ids := agent.create_reader().find_excluded(segment_id for segment_id, _ in origins.values())):
+        return
+    storages = _list_storages(buffer)
+    origins = {step: origin for step, origin in origins.items() if origin[1] == _hash_step(storages, step)}
+    steps = (np.arange(buffer.pos - buffer.size(), buffer.pos) % buffer.buffer_size).tolist()  # Oldest first.
+    removed_steps = {step for step in steps if step in origins and origins[step][0] in excluded_ids}
+    kept_steps = [step for step in steps if step not in removed_steps]
+    kept_origins = {index: origins[step] for index, step in enumerate(kept_steps) if step in origins}
+    last_import = getattr(buffer, IMPORT_ATTRIBUTE, {})
+    imported_steps = origins.keys() | {step for step, data in last_import.items() if data == _copy_step(storages, step)}
+    indexed_steps = [(index, step) for index, step in enumerate(kept_steps) if step in imported_steps]
+    last_steps = {index: _copy_step(storages, step) for index, step in indexed_steps[-COMPARED_STEP_COUNT:]}
+    _truncate_episodes(buffer, [step - 1 for step in removed_steps if step != steps[0]])
+    values = [storage[kept_steps] for storage in (*storages, buffer.dones, buffer.timeouts)]
+    run_uninterrupted(
+        *_prepare_writes(buffer, slice(len(kept_steps)), values),
+        *_prepare_writes(
+            buffer, slice(len(kept_steps), len(steps)), [0] * len(values)
+        ),  # A saved buffer has these too.
+        partial(setattr, buffer, ORIGIN_ATTRIBUTE, kept_origins),
+        partial(setattr, buffer, IMPORT_ATTRIBUTE, last_steps),
+        partial(setattr, buffer, "full", len(kept_steps) == buffer.buffer_size),
+        partial(setattr, buffer, "pos", len(kept_steps) % buffer.buffer_size),
+    )
+
+
+def _prepare_writes(buffer: ReplayBuffer, steps: list[int] | slice, values: list[Any]) -> list[partial[None]]:
+    """Return the calls that assign `values` to `steps`: one for each column, then `dones` and `timeouts`."""
+    storages = [*_list_storages(buffer), buffer.dones, buffer.timeouts]
+    return [partial(storage.__setitem__, steps, value) for storage, value in zip(storages, values, strict=True)]
+
+
+def _truncate_episodes(buffer: ReplayBuffer, steps: list[int]) -> None:
+    """Where the next row belongs to another episode, a timeout keeps n-step returns from crossing into it."""
+    timeouts = np.where(buffer.dones[steps], buffer.timeouts[steps], 1)
+    run_uninterrupted(
+        partial(buffer.timeouts.__setitem__, steps, timeouts), partial(buffer.dones.__setitem__, steps, 1)
+    )
 
 
 def _includes_imported(buffer: ReplayBuffer, step_count: int) -> bool:
@@ -82,11 +146,16 @@ def _includes_imported(buffer: ReplayBuffer, step_count: int) -> bool:
         return False
     steps = list(reversed(imported))
     overlap_count = step_count - (buffer.pos - 1 - steps[0]) % buffer.buffer_size
-    return overlap_count > 0 and _copy_steps(buffer, steps[:overlap_count]).items() <= imported.items()
+    overlap = [step for step in steps if (steps[0] - step) % buffer.buffer_size < overlap_count]
+    return bool(overlap) and all(_copy_step(_list_storages(buffer), step) == imported[step] for step in overlap)
 
 
-def _copy_steps(buffer: ReplayBuffer, steps: Iterable[int]) -> dict[int, bytes]:
-    return {step: b"".join(storage[step].tobytes() for _, storage, _ in _list_columns(buffer)) for step in steps}
+def _copy_step(columns: Iterable[NDArray[Any]], step: int) -> bytes:
+    return b"".join([column[step].tobytes() for column in columns])
+
+
+def _hash_step(columns: Iterable[NDArray[Any]], step: int) -> bytes:
+    return blake3(_copy_step(columns, step)).digest(8)
 
 
 def _check_supported(buffer: ReplayBuffer) -> None:
@@ -97,10 +166,19 @@ def _check_supported(buffer: ReplayBuffer) -> None:
             "The buffer does not record how episodes end. "
             "Use optimize_memory_usage=False and handle_timeout_termination=True, which are the defaults."
         )
+    space = buffer.action_space
+    if isinstance(space, spaces.Box) and not (
+        space.dtype.kind == "f" and space.is_bounded() and (space.low < space.high).all()
+    ):
+        raise InvalidRequestError(f"Scaling needs a floating-point action_space with finite low < high, not {space}.")
+
+
+def _list_storages(buffer: ReplayBuffer) -> list[NDArray[Any]]:
+    return [storage for _, storage, _ in _list_columns(buffer)]
 
 
 def _list_columns(buffer: ReplayBuffer) -> Iterator[tuple[str, NDArray[Any], tuple[int, ...]]]:
-    """Yield the name, the buffer's array and the row shape of each column that is copied unchanged."""
+    """Yield the name, the buffer's array and the row shape of each column other than the episode flags."""
     for name, storage in (("observation", buffer.observations), ("next_observation", buffer.next_observations)):
         if isinstance(storage, dict):
             for key, array in flatten_columns(storage):
@@ -111,16 +189,42 @@ def _list_columns(buffer: ReplayBuffer) -> Iterator[tuple[str, NDArray[Any], tup
     yield "reward", buffer.rewards, ()
 
 
-def _validate_columns(buffer: ReplayBuffer, columns: Mapping[str, NDArray[Any]]) -> int:
-    """Return the row count."""
-    row_count = max(1, np.size(columns.get("reward", ())))
-    flags = [("terminated", buffer.dones, ()), ("truncated", buffer.timeouts, ())]
-    for name, storage, shape in [*_list_columns(buffer), *flags]:
+def _convert_columns(buffer: ReplayBuffer, columns: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
+    """Validate `columns`, and return them as the buffer stores them."""
+    row_count, space = max(1, np.size(columns.get("reward", ()))), buffer.action_space
+    layout = [(name, storage.dtype, shape) for name, storage, shape in _list_columns(buffer)]
+    converted = {}
+    for name, dtype, shape in [*layout, ("terminated", buffer.dones.dtype, ()), ("truncated", buffer.dones.dtype, ())]:
         column, expected_shape = columns.get(name), (row_count, *shape)
         if column is None:
             raise InvalidSegmentError(f"The segment has no column {name!r}. It has {sorted(columns)}.")
-        if column.shape != expected_shape or not np.can_cast(column.dtype, storage.dtype, "same_kind"):
+        if column.shape != expected_shape or not np.can_cast(column.dtype, dtype, "same_kind"):
             raise InvalidSegmentError(
-                f"Column {name!r} is {column.dtype}{column.shape}; the buffer needs {storage.dtype}{expected_shape}."
+                f"Column {name!r} is {column.dtype}{column.shape}; the buffer needs {dtype}{expected_shape}."
             )
-    return row_count
+        if name == "action" and isinstance(space, spaces.Box):
+            column = 2.0 * (column.astype(np.float64) - space.low) / (space.high - space.low) - 1.0
+        if name == "action" and isinstance(space, spaces.Discrete):
+            _check_values(name, column, (space.start <= column) & (column < space.start + space.n), space)
+        converted[name] = _cast_column(name, column, np.dtype(bool) if name in {"terminated", "truncated"} else dtype)
+    return converted
+
+
+def _cast_column(name: str, column: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Floats are rounded to the precision of `dtype`, as the buffer's own are. Refuse any other change of a value."""
+    if column.dtype == dtype:
+        return column
+    with np.errstate(all="ignore"):
+        result = column.astype(dtype)
+        if column.dtype.kind == dtype.kind == "f":
+            limits = np.finfo(dtype)
+            is_preserved = np.isclose(result, column, limits.eps, limits.smallest_subnormal, equal_nan=True)
+        else:  # The first comparison misses the rounding of a large integer, and the second a change of sign.
+            is_preserved = (result == column) & (result.astype(column.dtype) == column)
+    _check_values(name, column, is_preserved, dtype)
+    return result
+
+
+def _check_values(name: str, column: NDArray[Any], is_valid: NDArray[Any], target: object) -> None:
+    if not is_valid.all():
+        raise InvalidSegmentError(f"Column {name!r} has the value {column[~is_valid][0]}, which {target} cannot hold.")

@@ -1,9 +1,11 @@
 """`Agent`: a learner's handle on the network."""
 
+import logging
 import math
 import os
 import secrets
 from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, NoReturn, Self
 
@@ -29,11 +31,14 @@ from replayhub.transport.messages.agent import (
     Checkpoint,
     CreateCheckpoint,
     Flush,
+    GetInitialCheckpoint,
     RejectSegment,
     Start,
 )
 from replayhub.transport.messages.base import normalize_reason
-from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
+from replayhub.transport.messages.status import GetStatus, ListSegments, SegmentEntry, SegmentFilter, SiteStatus
+
+logger = logging.getLogger(__name__)
 
 DEFAULT_PULL_TIMEOUT_SECONDS = 10.0
 
@@ -44,7 +49,8 @@ class Agent:
     Args:
         name: Identifies the agent's cursor at its site.
         kit: The path of the site's `agent.toml`.
-        start: What a new name learns: "all", only what is listed from "now", or the newest N segments of each task.
+        start: What a new name learns: "all" (the default), only what is listed from "now", or the newest N segments of
+            each task. An existing name resumes from its cursor, unless `rewind` is called.
         auto_commit: Commit whenever a pull is exhausted, and on a close without an exception.
         timeout: For how many seconds a call retries while the site node is unavailable or its outbox is full.
     """
@@ -53,21 +59,29 @@ class Agent:
         self,
         name: str,
         kit: str | os.PathLike[str],
-        start: Start = "all",
+        start: Start | None = None,
         *,
         auto_commit: bool = False,
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self.name = validate_name(name, "agent")
-        if start not in ("all", "now"):
+        if start not in (None, "all", "now"):
             start = validate_count(start, 'start, unless it is "all" or "now",', maximum=MAX_START_COUNT)
         self._kit_path = Path(kit).expanduser().absolute()
-        self._connection = NodeConnection.from_agent_kit(kit, timeout)
+        self._connection = replace(NodeConnection.from_agent_kit(kit, timeout), logs_retries=True)
         self.site = next(iter(self._connection.channel.kit.urls))
-        self._session = ClientSession(name, start, secrets.token_hex)
+        self._start: Start = "all" if start is None else start
+        self._session = ClientSession(name, self._start, secrets.token_hex)
         self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)
         self._unconfirmed = UnconfirmedSegments(self._connection)
+        if start is not None and self._has_cursor():
+            logger.warning("Agent %s resumes from its existing cursor. Call rewind() to apply start=%r.", name, start)
         self._channel.open_session()
+
+    def _has_cursor(self) -> bool:
+        status = self._connection.call(GetStatus())
+        assert isinstance(status, SiteStatus)
+        return any(agent.name == self.name for agent in status.agents)
 
     def __enter__(self) -> Self:
         return self
@@ -124,7 +138,7 @@ class Agent:
         self._channel.commit()
 
     def reject(self, segment_id: str, reason: str) -> None:
-        """Never deliver this segment to this agent again, even after a crash or a load."""
+        """Never deliver this segment to this agent or sample it for its readers again, even after a crash or a load."""
         segment_id, reason = validate_segment_id(segment_id), normalize_reason(str(reason))
         with self._channel.hold_session():
             self._channel.call(lambda: RejectSegment(self.name, self._session.id, segment_id, reason))
@@ -140,6 +154,13 @@ class Agent:
             checkpoint = msgspec.convert(state, Checkpoint)
         except msgspec.ValidationError as error:
             raise InvalidCheckpointError(f"state is not the result of Agent.state_dict(): {error}.") from error
+        self._load_checkpoint(checkpoint)
+
+    def rewind(self) -> None:
+        """Return to the cursor of a new name with this `start`. Call it when a learner starts without a checkpoint."""
+        self._load_checkpoint(self._connection.call(GetInitialCheckpoint(self.name, self._start)))
+
+    def _load_checkpoint(self, checkpoint: Checkpoint) -> None:
         with self._channel.hold_session():
             self._channel.open_session()
             self._session.pull_number += 1
@@ -152,7 +173,7 @@ class Agent:
 
     def create_reader(self) -> Reader:
         """Return a picklable, fork-safe reader that moves no cursor. It stays usable after the agent is closed."""
-        return Reader(self._kit_path, self._connection.timeout_seconds, self._connection)
+        return Reader(self._kit_path, self._connection.timeout_seconds, self.name, self._connection)
 
     def list_pruned(self, since: str | None = None) -> PrunedSegments:
         """Return the segments pruned after `since`, which is the `position` of an earlier result."""

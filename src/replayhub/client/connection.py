@@ -1,5 +1,6 @@
 """A client's connection to one site or hub, which retries while that node is unavailable."""
 
+import logging
 import math
 import numbers
 import os
@@ -13,12 +14,15 @@ from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.base import R, Request
 
+logger = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 MAX_POLL_SECONDS = 5.0
 FIRST_RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 0.5
+RETRY_WARNING_SECONDS = 3.0
 
 
 class Deadline:
@@ -50,6 +54,7 @@ def clamp_socket_timeout(timeout_seconds: float, min_seconds: float = 1.0) -> fl
 class NodeConnection:
     channel: BlockingChannel
     timeout_seconds: float
+    logs_retries: bool = False  # Log one warning for a call that still fails after RETRY_WARNING_SECONDS.
 
     @classmethod
     def from_agent_kit(cls, kit_path: str | os.PathLike[str], timeout_seconds: float) -> "NodeConnection":
@@ -70,11 +75,15 @@ class NodeConnection:
         """Repeat an idempotent `attempt` while the node is unavailable. At the deadline, raise its last error."""
         deadline = deadline or Deadline(self.timeout_seconds)
         delay_seconds = FIRST_RETRY_SECONDS
+        warning_time = time.monotonic() + RETRY_WARNING_SECONDS if self.logs_retries else math.inf
         while True:
             try:
                 return attempt()
             except UnavailableError as error:
                 if not deadline.remaining_seconds:
                     raise
+                if time.monotonic() >= warning_time:
+                    logger.warning("%s Retrying for up to %.0f s.", error, deadline.remaining_seconds)
+                    warning_time = math.inf
                 time.sleep(min(deadline.remaining_seconds, max(delay_seconds, error.retry_after_seconds)))
                 delay_seconds = min(MAX_RETRY_SECONDS, 2 * delay_seconds)

@@ -9,6 +9,7 @@ from replayhub.client.segments import Segment, read_segment
 from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.transport.messages.agent import CountPending, Delivery
+from replayhub.transport.messages.reader import LocateSegment
 
 MIN_READ_TIMEOUT_SECONDS = 2.0
 
@@ -32,19 +33,28 @@ class PullIterator(Iterator[Segment]):
         return self
 
     def __next__(self) -> Segment:
-        with self._channel.hold_session():
-            if self._session.pull_number != self._pull_number:
-                raise StopIteration  # A later pull has taken over what this one has not yielded.
-            try:
-                if segment := next(self._segments, None):
-                    # R15: this is the last step, so no commit covers a segment that an exception kept from the caller.
-                    self._session.mark_yielded(segment.id)
-                    self._remaining_count -= 1
-                    return segment
-            except BaseException:
+        session, delivery = self._session, None
+        try:
+            with self._channel.hold_session():
+                if session.pull_number != self._pull_number:
+                    raise StopIteration  # A later pull has taken over what this one has not yielded.
+                self._channel.open_session()  # An interrupted load must discard the unyielded deliveries first.
+                segment = next(self._segments)
+                session_id = session.id
+                delivery, self._remaining_count = session.unyielded[segment.id], self._remaining_count - 1
+                session.mark_yielded(segment.id)
+            return segment
+        except StopIteration:
+            raise
+        except BaseException:
+            # R15: no commit may cover a segment that an exception kept from the caller. A signal handler can raise one
+            # as late as the release of the lock.
+            with self._channel.hold_session():
+                if delivery and session.id == session_id:
+                    session.unyielded[delivery.segment.id] = delivery
+                    self._remaining_count += 1
                 self._segments = self._generate_segments()  # A generator that has raised would appear exhausted.
-                raise
-            raise StopIteration
+            raise
 
     def _generate_segments(self) -> Iterator[Segment]:
         deadline, is_finished, has_requested = Deadline(self._timeout_seconds), False, False
@@ -84,13 +94,15 @@ class PullIterator(Iterator[Segment]):
 
     def _open_deliveries(self) -> Iterator[Segment]:
         """Yield the readable deliveries. Each is opened only in its turn, so one pruned meanwhile is dropped."""
-        unyielded = self._session.unyielded
+        unyielded, channel = self._session.unyielded, self._channel.connection.channel
         read_timeout_seconds = clamp_socket_timeout(self._timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
         for delivery in self._list_deliveries():
             if not self._remaining_count or delivery.segment.id not in unyielded:
                 continue
             try:
-                data = read_segment(self._channel.connection.channel, delivery, read_timeout_seconds)
+                # P5: the site deletes a pruned segment's file in the background, so only its catalog is authoritative.
+                location = channel.call(LocateSegment(delivery.segment.id), read_timeout_seconds)
+                data = read_segment(channel, location, read_timeout_seconds)
             except SegmentPrunedError:
                 del unyielded[delivery.segment.id]  # A commit may cover it: no agent can ever be handed it again.
             except UnreachableError:

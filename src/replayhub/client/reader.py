@@ -1,5 +1,6 @@
 """`Reader`: random access to segments, for replay."""
 
+import itertools
 import secrets
 from collections.abc import Iterable
 from pathlib import Path
@@ -8,23 +9,32 @@ from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, norma
 from replayhub.client.connection import Deadline, NodeConnection
 from replayhub.client.segments import Segment, read_segment
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError
-from replayhub.names import validate_segment_id
+from replayhub.names import is_segment_id, validate_segment_id
 from replayhub.transport.messages.agent import Delivery
-from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, LocateSegment, SampleSegments
+from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, FindExcluded, LocateSegment, SampleSegments
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS
+
+LOOKUP_BATCH_SIZE = 1024
 
 
 class Reader:
     """Reads segments without moving any cursor. It is safe in threads, after a fork, and when pickled."""
 
-    def __init__(self, kit_path: Path, timeout_seconds: float, connection: NodeConnection | None = None) -> None:
+    def __init__(
+        self,
+        kit_path: Path,
+        timeout_seconds: float,
+        agent_name: str | None = None,
+        connection: NodeConnection | None = None,
+    ) -> None:
         self._kit_path = kit_path
         self._timeout_seconds = timeout_seconds
+        self._agent_name = agent_name  # Whose rejections apply to samples.
         self._loaded_connection = connection
 
-    def __reduce__(self) -> tuple[type["Reader"], tuple[Path, float]]:
+    def __reduce__(self) -> tuple[type["Reader"], tuple[Path, float, str | None]]:
         """Omit the kit's token, because a pickled reader may be part of a checkpoint that is shared."""
-        return type(self), (self._kit_path, self._timeout_seconds)
+        return type(self), (self._kit_path, self._timeout_seconds, self._agent_name)
 
     @property
     def _connection(self) -> NodeConnection:
@@ -38,6 +48,15 @@ class Reader:
         delivery = self._connection.call(request)
         return self._connection.retry(lambda: self._read_delivery(delivery))
 
+    def find_excluded(self, segment_ids: Iterable[str]) -> set[str]:
+        """Return those of `segment_ids` that are pruned, or that this reader's agent has rejected."""
+        # A buffer may also hold rows under a key of the learner's own, which no prune can name.
+        remaining_ids = filter(is_segment_id, {segment_ids} if isinstance(segment_ids, str) else set(segment_ids))
+        excluded_ids: set[str] = set()
+        while batch := list(itertools.islice(remaining_ids, LOOKUP_BATCH_SIZE)):
+            excluded_ids.update(self._connection.call(FindExcluded(batch, self._agent_name)))
+        return excluded_ids
+
     def sample_segments(
         self,
         count: int,
@@ -45,7 +64,7 @@ class Reader:
         seed: int | None = None,
         tasks: str | Iterable[str] | None = None,
     ) -> list[Segment]:
-        """Return `count` listed segments in random order, or none if none is listed.
+        """Return `count` listed segments in random order, or none if none is listed. Rejected ones are omitted.
 
         By default, `count` is split evenly among tasks, and within a task among sites. A segment repeats only if its
         task and site have fewer segments than their share. While the site's catalog is unchanged, a `seed` gives the
@@ -56,6 +75,7 @@ class Reader:
             seed=secrets.randbits(63) if seed is None else validate_count(seed, "seed") % 2**63,
             balance=list(normalize_balance(balance)),
             tasks=normalize_tasks(tasks),
+            agent=self._agent_name,
         )
         deadline = Deadline(self._connection.timeout_seconds)
         segments: dict[str, Segment] = {}

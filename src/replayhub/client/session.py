@@ -40,7 +40,7 @@ class ClientSession:
             self._create_id(),
             checkpoint=checkpoint,
             previous_session=self.id,
-            yielded_ids=list(yielded_ids),
+            yielded_ids=[segment_id for segment_id in yielded_ids if segment_id not in self.unyielded],
         )
 
     def complete_open(self, request: OpenAgent, committed: Checkpoint) -> None:
@@ -64,6 +64,7 @@ class ClientSession:
         self._batch_number = batch.next_batch_number
 
     def mark_yielded(self, segment_id: str) -> None:
+        """Returning the delivery to `unyielded` undoes this, even though `uncommitted_ids` still has its ID."""
         del self.unyielded[segment_id]
         self.uncommitted_ids.append(segment_id)
 

@@ -25,7 +25,7 @@ from replayhub.transport.service import Principal
 def create_delivery(cache: SegmentCache, entry: SegmentEntry, *, is_redelivered: bool = False) -> Delivery:
     path = cache.files.volume.get_path(entry.id)
     if cached := cache.get_trusted_entry(entry.id):
-        return Delivery(entry, is_redelivered, path, cached.status.changed_ns, cached.is_read_back)
+        return Delivery(entry, is_redelivered, path, cached.status.changed_ns)
     return Delivery(entry, is_redelivered, path, None)
 
 

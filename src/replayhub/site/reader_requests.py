@@ -3,24 +3,34 @@
 from replayhub.errors import NotFoundError
 from replayhub.node.base import Node
 from replayhub.segment.header import MAX_HEADER_BYTES, decode_header
+from replayhub.site.cursors import CursorStore
 from replayhub.site.delivery import create_delivery
 from replayhub.site.outbox import Outbox
 from replayhub.site.sampling import SegmentSampler
 from replayhub.transport.messages.agent import Delivery
-from replayhub.transport.messages.reader import LocateSegment, SampleSegments
+from replayhub.transport.messages.reader import FindExcluded, LocateSegment, SampleSegments
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.transport.service import Principal
 
 
 class ReaderRequests:
-    def __init__(self, node: Node, outbox: Outbox) -> None:
+    def __init__(self, node: Node, outbox: Outbox, cursors: CursorStore) -> None:
         self._node = node
         self._outbox = outbox
+        self._cursors = cursors
         self._sampler = SegmentSampler(node.catalog)
 
     async def handle_sample(self, _principal: Principal, request: SampleSegments) -> list[Delivery]:
-        adds = await self._sampler.sample_adds(request)
+        adds = await self._sampler.sample_adds(request, self._get_rejected_ids(request.agent))
         return [create_delivery(self._node.cache, SegmentEntry.from_add(add)) for add in adds]
+
+    async def handle_find_excluded(self, _principal: Principal, request: FindExcluded) -> list[str]:
+        rejected_ids = self._get_rejected_ids(request.agent).intersection(request.ids)
+        return sorted(rejected_ids.union(self._node.catalog.look_up(request.ids).prunes))
+
+    def _get_rejected_ids(self, agent_name: str | None) -> set[str]:
+        cursor = self._cursors.by_agent.get(agent_name) if agent_name else None
+        return set(cursor.rejections) if cursor else set()
 
     async def handle_locate(self, _principal: Principal, request: LocateSegment) -> Delivery:
         add = self._node.catalog.get_add(request.id)

@@ -4,7 +4,7 @@ import asyncio
 import bisect
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from random import Random
 from typing import NamedTuple
 
@@ -41,14 +41,22 @@ class SegmentSampler:
         self._stale = BitMap64()  # Indexed positions that were collected or restored afterwards.
         catalog.rewrite_listeners.append(self._mark_stale)
 
-    async def sample_adds(self, request: SampleSegments) -> list[Add]:
+    async def sample_adds(self, request: SampleSegments, excluded_ids: Iterable[str] = ()) -> list[Add]:
         deadline = get_time() + MAX_INDEXING_SECONDS
         while self._index_next_page():
             if get_time() >= deadline:
                 raise UnavailableError("The site is still indexing its catalog for sampling. Retry.")
             await asyncio.sleep(0)
         # P5: no await follows the last update, so the index holds exactly the segments that are live now.
-        groups = sorted(group for group in self._positions if request.tasks is None or group.task in request.tasks)
+        excluded = BitMap64(
+            [position for adds in self._catalog.look_up(excluded_ids).adds.values() for position in adds]
+        )
+        groups = {
+            group: candidates
+            for group, indexed in sorted(self._positions.items())
+            if (request.tasks is None or group.task in request.tasks)
+            and (candidates := indexed - excluded if excluded else indexed)
+        }
         random = Random(request.seed)
         positions = self._draw_positions(groups, request.balance, request.count, random) if groups else []
         random.shuffle(positions)
@@ -76,16 +84,16 @@ class SegmentSampler:
         return len(unindexed) > len(page)
 
     def _draw_positions(
-        self, groups: list[Group], balance: Sequence[BalanceField], count: int, random: Random
+        self, groups: dict[Group, BitMap64], balance: Sequence[BalanceField], count: int, random: Random
     ) -> list[int]:
         if not balance:
-            bitmaps = [self._positions[group] for group in groups]
+            bitmaps = list(groups.values())
             offsets = list(itertools.accumulate(map(len, bitmaps), initial=0))
             ranks = ((bisect.bisect(offsets, rank) - 1, rank) for rank in draw_evenly(offsets[-1], count, random))
             return [bitmaps[index][rank - offsets[index]] for index, rank in ranks]
-        groups_by_value = defaultdict(list)
-        for group in groups:
-            groups_by_value[getattr(group, balance[0])].append(group)
+        groups_by_value: dict[str, dict[Group, BitMap64]] = defaultdict(dict)
+        for group, positions in groups.items():
+            groups_by_value[getattr(group, balance[0])][group] = positions
         strata = list(groups_by_value.values())
         return [
             position

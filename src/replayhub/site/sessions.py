@@ -26,6 +26,7 @@ from replayhub.transport.messages.agent import (
     Commit,
     CreateCheckpoint,
     GetDiskGeneration,
+    GetInitialCheckpoint,
     OpenAgent,
     Pull,
     RejectSegment,
@@ -134,6 +135,9 @@ class Sessions:
                 raise NotFoundError(f"{self._node.name} has no agent {request.agent}. See 'replayhub agent list'.")
             await self._cursors.remove(replace(cursor, fenced_session_ids=_list_ended_sessions(cursor)))
             return Empty()
+
+    async def handle_get_initial_checkpoint(self, _principal: Principal, request: GetInitialCheckpoint) -> Checkpoint:
+        return self._export_checkpoint(request.agent, await self._select_skipped(request.start))
 
     async def _select_skipped(self, start: Start) -> DotSet:
         """Return what a new agent does not need to learn."""

@@ -84,11 +84,12 @@ class Site(Node):
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
         outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
-        reader_requests = ReaderRequests(self, self.outbox)
+        reader_requests = ReaderRequests(self, self.outbox, self.cursors)
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self.handle_corruption_report),
             agent.GetDiskGeneration: Route(AGENTS, self.sessions.handle_get_generation),
+            agent.GetInitialCheckpoint: Route(AGENTS, self.sessions.handle_get_initial_checkpoint),
             agent.OpenAgent: Route(AGENTS, self.sessions.handle_open),
             agent.Pull: Route(AGENTS, self.deliverer.handle_pull),
             agent.CountPending: Route(AGENTS, self.deliverer.handle_count_pending),
@@ -102,6 +103,7 @@ class Site(Node):
             safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
+            reader.FindExcluded: Route(AGENTS, reader_requests.handle_find_excluded),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
             reader.SampleSegments: Route(AGENTS, reader_requests.handle_sample),
             status.ListSegments: Route(AGENTS, self._handle_list_segments),
@@ -114,7 +116,6 @@ class Site(Node):
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
-            repeat_forever(self.cache.read_back_next),
             self.egress.release_held_entries(),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),

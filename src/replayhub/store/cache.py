@@ -1,13 +1,13 @@
 """A bounded cache of segment files.
 
 A cached file never counts as a copy, so it needs no fsync and may be deleted at any time. In return it is trusted only
-while this process has verified it recently and its size and change time are unchanged.
+while this process has verified it recently and its size and change time are unchanged. That does not
+cover a block that changes on the disk, so every reader hashes the bytes that it gets (R7).
 """
 
 import asyncio
 import contextlib
 import itertools
-import logging
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -18,20 +18,16 @@ from replayhub.store.files import CATALOG_RESERVE_BYTES, SegmentFiles
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import SHARDS, DiskError, FileStatus, Volume
 
-logger = logging.getLogger(__name__)
-
 MAX_ENTRY_COUNT = 100_000
 EVICTION_CANDIDATE_COUNT = 16
 DELETION_BATCH_SIZE = 256
 VERIFICATION_LIFETIME_SECONDS = 3600.0
-READ_BACK_DELAY_SECONDS = 2.0  # The read-back forces a disk write, which should not compete with the download.
 
 
 @dataclass(slots=True)
 class CacheEntry:
     status: FileStatus
     trusted_until: float
-    is_read_back: bool = False  # The disk's bytes were verified, and not only those in the page cache.
 
 
 class SegmentCache:
@@ -45,7 +41,6 @@ class SegmentCache:
         self._volume = files.volume
         self._check_not_pruned = check_not_pruned
         self._entries: OrderedDict[str, CacheEntry] = OrderedDict()  # Least recently used first.
-        self._read_back_times: OrderedDict[str, float] = OrderedDict()  # Earliest first.
         self._pin_counts: Counter[str] = Counter()
         self._discarded: dict[str, None] = {}  # Files whose deletion is outstanding.
         self._has_discarded = Signal()
@@ -91,23 +86,6 @@ class SegmentCache:
                 return True
             self.discard([segment_id])
             return False
-
-    async def read_back_next(self) -> None:
-        """Verify one file from the disk. A failed or misdirected write is invisible while its pages stay in memory."""
-        default = "", get_time() + READ_BACK_DELAY_SECONDS
-        segment_id, due_time = next(iter(self._read_back_times.items()), default)
-        await asyncio.sleep(due_time - get_time())
-        if self._read_back_times.get(segment_id) != due_time:
-            return
-        del self._read_back_times[segment_id]
-        entry = self._entries[segment_id]
-        if await self.files.is_usable(segment_id, from_disk=True):
-            entry.is_read_back = True
-        elif self._entries.get(segment_id) is entry:
-            logger.warning(
-                "The disk did not return the cached segment %s intact. It will be fetched again.", segment_id
-            )
-            self.discard([segment_id])
 
     @contextlib.contextmanager
     def pin(self, segment_id: str) -> Iterator[None]:
@@ -202,11 +180,8 @@ class SegmentCache:
             lifetime_seconds = VERIFICATION_LIFETIME_SECONDS if is_verified else 0.0
             self._entries[segment_id] = CacheEntry(status, get_time() + lifetime_seconds)
             self.used_bytes += status.size
-            if is_verified:
-                self._read_back_times[segment_id] = get_time() + READ_BACK_DELAY_SECONDS
 
     def _remove_entry(self, segment_id: str) -> None:
-        self._read_back_times.pop(segment_id, None)
         if entry := self._entries.pop(segment_id, None):
             self.used_bytes -= entry.status.size
 

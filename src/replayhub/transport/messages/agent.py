@@ -41,6 +41,13 @@ class GetDiskGeneration(Request[int]):
     """Asks for the number that changes whenever the site is rebuilt, and so forgets which sessions it has fenced."""
 
 
+class GetInitialCheckpoint(Request[Checkpoint]):
+    """Returns the cursor that `agent` would have if it were opened now, for the first time, with `start`."""
+
+    agent: Name
+    start: Start = "all"
+
+
 class OpenAgent(SessionRequest[Checkpoint]):
     """Fences any other session, and returns the committed cursor. What is handed but not committed comes again."""
 
@@ -56,7 +63,6 @@ class Delivery(msgspec.Struct, gc=False):
     redelivered: bool
     path: str  # On the site's host. The file may be evicted at any time; `GET /v1/segments/{id}` always applies.
     changed_ns: int | None  # The change time (st_ctime) that the file had when the site verified it.
-    is_read_back: bool = False  # The site has also verified the bytes that its disk returns.
 
 
 class PullBatch(msgspec.Struct):

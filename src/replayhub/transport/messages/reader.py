@@ -4,9 +4,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from replayhub.names import SegmentId
+from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.agent import Delivery
-from replayhub.transport.messages.base import Count, Names, Request
+from replayhub.transport.messages.base import Count, Names, Request, SegmentIds
 
 MAX_SAMPLE_COUNT = 4096
 
@@ -19,6 +19,13 @@ class LocateSegment(Request[Delivery]):
     id: SegmentId
 
 
+class FindExcluded(Request[list[str]]):
+    """Returns those of `ids` that are pruned, or that `agent` has rejected."""
+
+    ids: SegmentIds
+    agent: Name | None = None
+
+
 class SampleSegments(Request[list[Delivery]]):
     """Draws `count` live segments, split evenly by each field of `balance` in turn, or none if none is listed."""
 
@@ -28,3 +35,4 @@ class SampleSegments(Request[list[Delivery]]):
         default_factory=lambda: ["task", "site"]
     )
     tasks: Names | None = None
+    agent: Name | None = None  # What this agent has rejected is not drawn.

@@ -1,0 +1,62 @@
+"""Loads files into memory that the kernel never reads from the file again, so that one hash of it stays valid."""
+
+import ctypes
+import io
+import mmap
+import os
+import weakref
+
+import numpy as np
+
+MIN_MAPPED_BYTES = 256 * 1024  # Smaller files are read: that is as fast, and the kernel limits the number of mappings.
+
+_MLOCK_ONFAULT = 1  # A plain `mlock` would copy every page of a private, writable mapping.
+_MADV_POPULATE_READ = 22  # Reports an unreadable block as an error, where a page fault would raise SIGBUS.
+
+_libc = ctypes.CDLL(None)
+_libc.mmap.restype = ctypes.c_ssize_t
+_libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long)
+_libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
+_libc.mlock2.argtypes = _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
+
+_mappings: "weakref.WeakValueDictionary[int, ctypes.Array[ctypes.c_ubyte]]" = weakref.WeakValueDictionary()
+
+
+def load_resident(file: io.FileIO, size: int) -> memoryview:
+    """Return the bytes of `file`: its locked page cache as far as RLIMIT_MEMLOCK allows, otherwise a private copy."""
+    if size < MIN_MAPPED_BYTES:
+        return memoryview(file.readall())
+    return _map_locked(file, size) or _copy_file(file, size)
+
+
+def _map_locked(file: io.FileIO, size: int) -> memoryview | None:
+    """Map a file without keeping a descriptor, as `mmap.mmap` would before Python 3.13.
+
+    The mapping is copy-on-write, so a library that ignores NumPy's read-only flag neither crashes nor alters the file.
+    """
+    address = _libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE, file.fileno(), 0)
+    if address == -1:
+        return None
+    mapping = _mappings[address] = (ctypes.c_ubyte * size).from_address(address)
+    weakref.finalize(mapping, _libc.munmap, address, size).atexit = False
+    return memoryview(mapping).cast("B") if _lock_pages(address, size) else None
+
+
+def _lock_pages(address: int, size: int) -> bool:
+    return not (_libc.mlock2(address, size, _MLOCK_ONFAULT) or _libc.madvise(address, size, _MADV_POPULATE_READ))
+
+
+def _copy_file(file: io.FileIO, size: int) -> memoryview:
+    data, offset = np.empty(size, np.uint8).data, 0  # NumPy requests huge pages, which avoids most page faults.
+    while read_count := file.readinto(data[offset:]):
+        offset += read_count
+    return data[:offset]
+
+
+def _lock_inherited_mappings() -> None:
+    """A forked child inherits the mappings and the limit that allowed their locks, but not the locks."""
+    for address, mapping in _mappings.items():
+        _lock_pages(address, len(mapping))
+
+
+os.register_at_fork(after_in_child=_lock_inherited_mappings)

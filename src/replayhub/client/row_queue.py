@@ -1,0 +1,94 @@
+"""The rows of one stratum of a `ReplayBuffer`: a queue of segments with random access by row."""
+
+import bisect
+import itertools
+from collections.abc import Sequence, Set
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from replayhub.client.interrupts import run_uninterrupted
+
+
+@dataclass(slots=True)
+class Entry:
+    """The retained rows of one segment. The columns of a row are adjacent, so one slice copies it."""
+
+    segment_id: str
+    task: str
+    site: str
+    rows: NDArray[np.uint8]  # Of the shape (row count, bytes in a row).
+    _cached_starts: tuple[tuple[int, Sequence[str]], NDArray[Any]] | None = field(default=None, init=False)
+
+    def find_sequence_starts(self, row_type: np.dtype[Any], length: int, end_columns: Sequence[str]) -> NDArray[Any]:
+        """Return each row at which `length` rows start, of which only the last may end an episode."""
+        if self._cached_starts is None or self._cached_starts[0] != (length, end_columns):
+            records = self.rows.view(row_type)
+            is_end = np.hstack([records[name].reshape(len(records), -1) for name in end_columns]).any(axis=1)
+            episode_numbers = is_end.cumsum() - is_end
+            last_numbers = episode_numbers[length - 1 :]
+            starts = np.flatnonzero(episode_numbers[: len(last_numbers)] == last_numbers)
+            self._cached_starts = (length, end_columns), starts
+        return self._cached_starts[1]
+
+
+class RowQueue:
+    """Entries, oldest first. Each change takes effect completely or not at all."""
+
+    def __init__(self) -> None:
+        self.entries: list[Entry] = []
+        self.segment_ids: set[str] = set()
+        self._offsets = [0]  # Cumulative row counts: where each entry starts, and where the last one ends.
+
+    def __len__(self) -> int:
+        return self._offsets[-1] - self._offsets[0]
+
+    def locate_row(self, index: int) -> tuple[Entry, int]:
+        """Return the entry that has row `index` of the queue, and that row's index in the entry."""
+        offset = self._offsets[0] + index
+        entry_index = bisect.bisect(self._offsets, offset) - 1
+        return self.entries[entry_index], offset - self._offsets[entry_index]
+
+    def append_entry(self, entry: Entry) -> None:
+        self._replace_entries(len(self.entries), len(self.entries), [entry], self._offsets[-1])
+
+    def remove_segments(self, segment_ids: Set[str]) -> None:
+        if not self.segment_ids.isdisjoint(segment_ids):
+            kept_entries = [entry for entry in self.entries if entry.segment_id not in segment_ids]
+            self._replace_entries(0, len(self.entries), kept_entries, 0)
+
+    def evict_oldest_rows(self, max_row_count: int) -> None:
+        if len(self) > max_row_count:
+            first_offset = self._offsets[-1] - max_row_count
+            stop = bisect.bisect_left(self._offsets, first_offset)
+            entry = self.entries[stop - 1]
+            rows = entry.rows[first_offset - self._offsets[stop - 1] :].copy()  # A view would retain the evicted rows.
+            self._replace_entries(0, stop, [replace(entry, rows=rows)] if len(rows) else [], first_offset)
+
+    def _replace_entries(self, start: int, stop: int, entries: list[Entry], first_offset: int) -> None:
+        offsets = list(itertools.accumulate((len(entry.rows) for entry in entries), initial=first_offset))
+        run_uninterrupted(
+            partial(self.segment_ids.difference_update, [entry.segment_id for entry in self.entries[start:stop]]),
+            partial(self.segment_ids.update, [entry.segment_id for entry in entries]),
+            partial(self.entries.__setitem__, slice(start, stop), entries),
+            partial(self._offsets.__setitem__, slice(start, stop + 1), offsets),
+        )
+
+
+class SequenceStarts:
+    """The rows of a `RowQueue` at which `length` consecutive rows of one episode start."""
+
+    def __init__(self, queue: RowQueue, row_type: np.dtype[Any], length: int, end_columns: Sequence[str]) -> None:
+        self._entries = queue.entries
+        self._starts = [entry.find_sequence_starts(row_type, length, end_columns) for entry in queue.entries]
+        self._offsets = list(itertools.accumulate(map(len, self._starts), initial=0))
+
+    def __len__(self) -> int:
+        return self._offsets[-1]
+
+    def locate_row(self, index: int) -> tuple[Entry, int]:
+        entry_index = bisect.bisect(self._offsets, index) - 1
+        return self._entries[entry_index], int(self._starts[entry_index][index - self._offsets[entry_index]])
