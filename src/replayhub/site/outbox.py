@@ -1,5 +1,6 @@
 """The durable queue of segments that are not saved yet, and the record of what this site's agents published."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
@@ -7,24 +8,32 @@ from dataclasses import dataclass, field
 
 from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal
-from replayhub.errors import LimitExceededError, OutboxFullError, StorageFullError
+from replayhub.errors import LimitExceededError, NotFoundError, OutboxFullError, StorageFullError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.store.incoming import IncomingSegment
-from replayhub.store.volume import SHARDS, Chunk, DiskError
+from replayhub.store.volume import QUARANTINE, SHARDS, Chunk, DiskError, FileStatus
 from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
-from replayhub.transport.messages.base import Upload, UploadResult
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Upload, UploadResult
+from replayhub.transport.messages.safety import LOSS_REMEDY, AcknowledgeLosses
 from replayhub.transport.service import Principal
+from replayhub.units import format_count
 
 logger = logging.getLogger(__name__)
 
 MAX_ENTRY_COUNT = 100_000
 FULL_WAIT_SECONDS = 1.0
+MAX_NAMED_LOSS_COUNT = 20
 UNKNOWN_AGENT = "unknown"  # For a file whose row was lost. Any agent may have published it.
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS publications (
     id BLOB, agent TEXT, status TEXT NOT NULL, time REAL NOT NULL, PRIMARY KEY (id, agent)) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS unsaved_segments (id BLOB PRIMARY KEY, size INTEGER NOT NULL) WITHOUT ROWID;
 """
+_INSERT_UNSAVED = """
+INSERT INTO unsaved_segments VALUES (unhex(?1), ?2) ON CONFLICT DO UPDATE SET size = ?2 WHERE size != ?2
+"""
+_DELETE_UNSAVED = "DELETE FROM unsaved_segments WHERE id = unhex(?)"
 
 
 @dataclass
@@ -34,42 +43,66 @@ class OutboxEntry:
     agent_names: set[str] = field(default_factory=set)
     status: PublicationStatus = "queued"  # Another status means that its removal has begun.
     last_error: str | None = None
+    failure_count: int = 0
+    is_unreadable: bool = False
+    verified_status: FileStatus | None = None  # Of its file, when this process last hashed it.
+
+    @property
+    def has_local_fault(self) -> bool:
+        """Whether a failed attempt is due to the site's disk, which could not read or remove the file."""
+        return self.is_unreadable or self.status != "queued"
+
+    def may_belong_to(self, agent_name: str) -> bool:
+        return not self.agent_names.isdisjoint({agent_name, UNKNOWN_AGENT})
 
 
 class Outbox:
-    """The files in the durable volume are the queue. Rows only attribute them to agents and remember outcomes."""
+    """The files in the durable volume are the queue. `publications` attributes them to agents and holds outcomes.
+
+    Each file also has a row in `unsaved_segments`, so either reveals the loss of the other. A segment without an intact
+    file is *lost* until it is published again, saved from elsewhere, pruned, discarded or acknowledged.
+    """
 
     def __init__(self, node: Node, capacity_bytes: int) -> None:
         node.database.create_tables(_SCHEMA)
         self.entries: dict[str, OutboxEntry] = {}
+        self.lost_entries: dict[str, OutboxEntry] = {}
         self.arrivals: dict[IncomingSegment, Upload] = {}  # Publications in progress, until the uploader takes them.
         self.used_bytes = 0
         self.changed = Signal()
         self._node = node
         self._database = node.database
         self._files = node.durable_files
-        self._capacity_bytes = capacity_bytes
+        self.capacity_bytes = capacity_bytes
         self._locks = KeyedLock()
         self._pruned_ids: list[str] = []
         node.catalog.prune_listeners.append(self._apply_prunes)
         self._load_entries()
 
     def _load_entries(self) -> None:
-        volume, publications = self._files.volume, []
-        for segment_id in (segment_id for shard in SHARDS for segment_id in volume.list_ids(shard)):
-            if status := volume.get_status(segment_id):
-                rows = self._database.query("SELECT time, agent FROM publications WHERE id = unhex(?)", segment_id)
-                for time, agent_name in rows or [(self._node.environment.get_wall_time(), UNKNOWN_AGENT)]:
-                    publications.append((time, Upload(segment_id, status.size, agent_name)))
+        volume, now = self._files.volume, self._node.environment.get_wall_time()
+        sizes = dict(self._database.query("SELECT lower(hex(id)), size FROM unsaved_segments"))
+        file_ids = {segment_id for shard in SHARDS for segment_id in volume.list_ids(shard)}
+        publications = []
+        for segment_id in sorted({*sizes, *file_ids, *volume.list_ids(QUARANTINE)}):
+            status = volume.get_status(segment_id)
+            size = sizes.get(segment_id, status.size if status else 0)
+            rows = self._database.query("SELECT time, agent FROM publications WHERE id = unhex(?)", segment_id)
+            publications += [(time, Upload(segment_id, size, agent)) for time, agent in rows or [(now, UNKNOWN_AGENT)]]
         for time, upload in sorted(publications, key=lambda publication: publication[0]):
             self._insert_entry(upload, time)
+        for segment_id in [segment_id for segment_id in self.entries if segment_id not in file_ids]:
+            self._mark_lost(segment_id)
 
-    def _insert_entry(self, upload: Upload, time: float) -> None:
+    def _insert_entry(self, upload: Upload, time: float, verified_status: FileStatus | None = None) -> None:
         previous = self.entries.get(upload.id)
         self.used_bytes += upload.size - (previous.upload.size if previous else 0)
         entry = self.entries.setdefault(upload.id, OutboxEntry(upload, time))
-        entry.upload = upload
+        entry.upload, entry.status = upload, "queued"
+        entry.is_unreadable, entry.verified_status = False, verified_status
         entry.agent_names.add(upload.agent)
+        if lost_entry := self.lost_entries.pop(upload.id, None):
+            entry.agent_names |= lost_entry.agent_names
         self.changed.notify()
 
     async def enqueue(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
@@ -77,17 +110,30 @@ class Outbox:
         await self._node.cache.reclaim_space(0, extra_disk_bytes=upload.size)
         await self._wait_for_space(upload.size)
         time = self._node.environment.get_wall_time()
-        sql = "INSERT OR REPLACE INTO publications VALUES (unhex(?), ?, 'queued', ?)"
         try:
             async with self._announce_arrival(upload) as incoming:
                 await incoming.receive(chunks)
                 async with self._locks.hold(upload.id):
-                    await incoming.publish_durably(self._database.execute(sql, upload.id, upload.agent, time))
-                    self._insert_entry(upload, time)
+                    await self._store_publication(incoming, upload, time)
+                    self._insert_entry(upload, time, self._files.volume.get_status(upload.id))
         except StorageFullError as error:
             raise OutboxFullError(f"The outbox of {self._node.name} has no space. {error}") from error
         # The verified file and its name are synced, and every start queues all such files again.
         return UploadResult("queued")
+
+    async def _store_publication(self, incoming: IncomingSegment, upload: Upload, time: float) -> None:
+        def insert_rows(transaction: Transaction) -> None:
+            sql = "INSERT OR REPLACE INTO publications VALUES (unhex(?), ?, 'queued', ?)"
+            transaction.execute(sql, upload.id, upload.agent, time)
+            transaction.execute(_INSERT_UNSAVED, upload.id, upload.size)
+
+        try:
+            await incoming.publish_durably(self._database.write(insert_rows))
+        except (UnavailableError, asyncio.CancelledError):
+            if upload.id not in self.entries and upload.id not in self.lost_entries:
+                with contextlib.suppress(UnavailableError):  # No agent got a receipt, so a missing file is no loss.
+                    await self._database.execute(_DELETE_UNSAVED, upload.id)
+            raise
 
     @contextlib.asynccontextmanager
     async def _announce_arrival(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
@@ -100,58 +146,102 @@ class Outbox:
                 self.arrivals.pop(incoming, None)
 
     async def _wait_for_space(self, size: int) -> None:
-        if size > self._capacity_bytes:
-            raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self._capacity_bytes} bytes.")
+        if size > self.capacity_bytes:
+            raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self.capacity_bytes} bytes.")
+
+        def count_entries() -> int:
+            return len(self.entries) + len(self.lost_entries)
 
         def has_space() -> bool:
             needed_bytes = self.used_bytes + self._files.incoming_bytes + size
-            return needed_bytes <= self._capacity_bytes and len(self.entries) < MAX_ENTRY_COUNT
+            return needed_bytes <= self.capacity_bytes and count_entries() < MAX_ENTRY_COUNT
 
         if not await self.changed.wait_until(has_space, FULL_WAIT_SECONDS):
             raise OutboxFullError(
-                f"The outbox of {self._node.name} holds {len(self.entries)} unsaved segments with {self.used_bytes} of "
-                f"{self._capacity_bytes} bytes. Check 'replayhub status' for unreachable hubs, or raise outbox_size."
+                f"The outbox of {self._node.name} holds {count_entries()} unsaved segments with {self.used_bytes} of "
+                f"{self.capacity_bytes} bytes. Check 'replayhub status' for unreachable hubs, or raise outbox_size."
             )
 
     async def complete_entry(self, segment_id: str, status: PublicationStatus) -> None:
         """Remove an entry that a hub reported as "saved", or that a prune in effect made "pruned"."""
+
+        def record_outcome(transaction: Transaction) -> None:
+            transaction.execute("UPDATE publications SET status = ? WHERE id = unhex(?)", status, segment_id)
+            transaction.execute(_DELETE_UNSAVED, segment_id)
+
         async with self._locks.hold(segment_id):
             if segment_id not in self.entries:
                 return
             # P1: the outcome is durable on two hubs, so a receipt need not wait for this site's record of it.
             self.entries[segment_id].status = status
             self.changed.notify()
-            await self._database.execute("UPDATE publications SET status = ? WHERE id = unhex(?)", status, segment_id)
+            await self._database.write(record_outcome)
             # P1: the site's duty ends only here. Two hubs hold the segment, or it must never be held again.
             if status == "saved":
-                await self._node.cache.move_in(segment_id, self._files.volume)
-            else:
-                await self._files.run_blocking(lambda: self._files.volume.delete_files([segment_id]))
+                with contextlib.suppress(UnavailableError):  # The cache can download it instead.
+                    await self._node.cache.move_in(segment_id, self._files.volume)
+            await self._files.run_blocking(lambda: self._files.volume.delete_files([segment_id]))
             self._remove_entry(segment_id)
         await self._node.cache.reclaim_space(0)
 
     async def quarantine_if_damaged(self, segment_id: str) -> None:
+        """Hash the file of a queued entry, and record whether it is intact, unreadable or lost."""
+        volume = self._files.volume
         async with self._locks.hold(segment_id):
-            with contextlib.suppress(DiskError):  # P1: this is the only copy, so an unreadable file stays queued.
-                if segment_id in self.entries and not await self._files.verify_file(segment_id):
-                    logger.error("The outbox file of %s is damaged. Its agent must publish it again.", segment_id)
-                    await self._files.run_blocking(lambda: self._files.volume.quarantine_file(segment_id))
-                    self._remove_entry(segment_id)
+            entry, status = self.entries.get(segment_id), volume.get_status(segment_id)
+            if entry is None or entry.status != "queued":
+                return
+            try:
+                header = await self._files.verify_file(segment_id)
+            except DiskError as error:  # P1: this is the only copy, so an unreadable file stays queued.
+                entry.is_unreadable, entry.verified_status, entry.last_error = True, None, str(error)
+                return
+            if header is None:
+                with contextlib.suppress(UnavailableError):  # The next start finds the damage again.
+                    await self._files.run_blocking(lambda: volume.quarantine_file(segment_id))
+                self._mark_lost(segment_id)
+            elif status:
+                self._insert_entry(Upload(segment_id, status.size, entry.upload.agent), entry.time, status)
+            with contextlib.suppress(StorageFullError):  # A file that was found at the start may have no row yet.
+                await self._database.execute(_INSERT_UNSAVED, segment_id, entry.upload.size)
+
+    def _mark_lost(self, segment_id: str) -> None:
+        logger.error("The outbox file of %s is damaged or missing. Its agent must publish it again.", segment_id)
+        self.lost_entries[segment_id] = self.entries[segment_id]
+        self._remove_entry(segment_id)
+
+    async def resolve_losses(self, segment_ids: list[str]) -> None:
+        """Forget those of the lost `segment_ids` that the catalog lists as saved or pruned."""
+        lookup = self._node.catalog.look_up(segment_ids)
+        for segment_id in [*lookup.adds, *lookup.prunes]:
+            await self.forget_loss(segment_id)
+
+    async def forget_loss(self, segment_id: str) -> bool:
+        """Stop reporting a segment as lost, and return whether it was."""
+        async with self._locks.hold(segment_id):
+            if segment_id not in self.lost_entries:
+                return False
+            await self._delete_durably(segment_id)  # Any file of a lost entry has failed verification.
+            del self.lost_entries[segment_id]
+            return True
 
     async def discard_entry(self, segment_id: str) -> bool:
-        """Delete an entry, and return whether it existed."""
+        """Delete a queued or lost entry, and return whether it existed."""
+        async with self._locks.hold(segment_id):
+            if segment_id in self.entries:
+                # The site's own user withdraws the publication. The deletion is synced, so no restart queues it again.
+                await self._delete_durably(segment_id)
+                self._remove_entry(segment_id)
+                return True
+        return await self.forget_loss(segment_id)
 
-        def delete_durably() -> None:
+    async def _delete_durably(self, segment_id: str) -> None:
+        def delete_and_sync() -> None:
             self._files.volume.delete_files([segment_id])
             self._files.volume.sync_names([segment_id])
 
-        async with self._locks.hold(segment_id):
-            if segment_id not in self.entries:
-                return False
-            # The site's own user withdraws the publication. The deletion is synced, so no restart queues it again.
-            await self._files.run_blocking(delete_durably)
-            self._remove_entry(segment_id)
-            return True
+        await self._files.run_blocking(delete_and_sync)
+        await self._database.execute(_DELETE_UNSAVED, segment_id)
 
     def _remove_entry(self, segment_id: str) -> None:
         self.used_bytes -= self.entries.pop(segment_id).upload.size
@@ -194,10 +284,22 @@ class Outbox:
         statuses.update(dict.fromkeys(lookup.prunes, "pruned"))
         return [statuses.get(segment_id, "unknown") for segment_id in request.ids]
 
+    async def handle_acknowledge_losses(self, _principal: Principal, request: AcknowledgeLosses) -> list[str]:
+        return [segment_id for segment_id in request.ids if await self.forget_loss(segment_id)]
+
     async def handle_flush(self, _principal: Principal, request: Flush) -> int:
         def count_queued() -> int:
-            agent_names = {request.agent, UNKNOWN_AGENT}
-            return sum(not agent_names.isdisjoint(entry.agent_names) for entry in self.entries.values())
+            entries = (entry for entry in self.entries.values() if entry.may_belong_to(request.agent))
+            return sum(entry.status == "queued" or not entry.last_error for entry in entries)  # Not failed removals.
 
-        await self.changed.wait_until(lambda: count_queued() == 0, request.wait_seconds)
+        def list_lost_ids() -> list[str]:
+            return [segment_id for segment_id, entry in self.lost_entries.items() if entry.may_belong_to(request.agent)]
+
+        await self.changed.wait_until(lambda: list_lost_ids() or count_queued() == 0, request.wait_seconds)
+        await self.resolve_losses(list_lost_ids()[:MAX_BATCH_ID_COUNT])
+        if lost_ids := list_lost_ids():
+            raise NotFoundError(
+                f"{self._node.name} lost {format_count(len(lost_ids), 'unsaved segment')} to a damaged or missing "
+                f"outbox file: {', '.join(lost_ids[:MAX_NAMED_LOSS_COUNT])}. {LOSS_REMEDY}"
+            )
         return count_queued()

@@ -14,17 +14,18 @@ from replayhub.node.progress import SLOW_TRANSFER_SECONDS, ThroughputMonitor
 from replayhub.site.egress import Egress
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.outbox import Outbox, OutboxEntry
+from replayhub.site.retry_schedule import RetrySchedule, compute_backoff
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
+from replayhub.transport.messages.agent import PublicationStatus
 from replayhub.transport.messages.base import Upload
 
 logger = logging.getLogger(__name__)
 
 UPLOAD_CONCURRENCY = 4
 ARRIVAL_CONCURRENCY = 4  # Separate workers, so that an agent that stalls while it sends cannot block the queue.
-FIRST_RETRY_SECONDS = 0.1
-MAX_RETRY_SECONDS = 3.0
+RETRY_CONCURRENCY = 2  # Separate workers too, so that entries that keep failing take no slot from the others.
 
 
 def _describe_unusable_hub(link: HubLink) -> str:
@@ -37,6 +38,10 @@ def _describe_unusable_hub(link: HubLink) -> str:
     return f"The site has not caught up with {link.name}."
 
 
+def _get_retry_after(error: ReplayHubError) -> float:
+    return error.retry_after_seconds if isinstance(error, UnavailableError) else 0.0
+
+
 class Uploader:
     def __init__(self, node: Node, outbox: Outbox, egress: Egress, mirror: CatalogMirror) -> None:
         self._mirror = mirror
@@ -46,11 +51,15 @@ class Uploader:
         self._throughput = ThroughputMonitor(prior=node.throughput)  # The uplink may be slower than the downlink.
         self._active_ids: set[str] = set()
         self._start_times: dict[str, float] = {}
-        self._retry_seconds = FIRST_RETRY_SECONDS
+        self._retries = RetrySchedule(node.environment.random)
+        self._consecutive_failure_count = 0  # Of first attempts with an intact file.
 
     def has_slow_upload(self, max_start_time: float) -> bool:
         max_start_time = min(max_start_time, get_time() - SLOW_TRANSFER_SECONDS)
         return any(start_time < max_start_time for start_time in self._start_times.values())
+
+    def has_usable_hub(self) -> bool:
+        return bool(self._list_hubs())
 
     def describe_delay(self, entry: OutboxEntry) -> str:
         """Return why an entry that the schemas allow is not saved yet."""
@@ -61,13 +70,16 @@ class Uploader:
         state = "Uploading." if entry.upload.id in self._start_times else "Waiting for an upload slot."
         return f"{state} The last attempt failed: {entry.last_error}" if entry.last_error else state
 
-    def _find_next(self) -> Upload | None:
-        waiting = (entry.upload for entry in self._outbox.entries.values() if entry.upload.id not in self._active_ids)
-        return next((upload for upload in waiting if upload.id not in self._egress.held_ids), None)
+    def _find_next(self) -> OutboxEntry | None:
+        entries = (entry for key, entry in self._outbox.entries.items() if key not in self._retries)
+        return next(filter(self._is_idle, entries), None)
+
+    def _is_idle(self, entry: OutboxEntry) -> bool:
+        return entry.upload.id not in self._active_ids and entry.upload.id not in self._egress.held_ids
 
     def _find_arrival(self) -> IncomingSegment | None:
         """Return a publication in progress that can be uploaded without overtaking a queued segment."""
-        if len(self._active_ids) >= UPLOAD_CONCURRENCY or self._find_next():
+        if sum(key not in self._retries for key in self._active_ids) >= UPLOAD_CONCURRENCY or self._find_next():
             return None
         return next((incoming for incoming in self._outbox.arrivals if incoming.id not in self._active_ids), None)
 
@@ -76,26 +88,64 @@ class Uploader:
         return [link for link in links if link.is_accepting and link.state and link.state.has_peer]
 
     async def upload_next(self) -> None:
-        while (upload := self._find_next()) is None:
+        """Make the first attempt for the oldest entry."""
+        while (entry := self._find_next()) is None:
             await self._outbox.changed.wait()
-        self._active_ids.add(upload.id)
+        error = await self._attempt_entry(entry)
+        if error is None:
+            self._consecutive_failure_count = 0
+        elif entry.upload.id in self._retries and not entry.has_local_fault:
+            # Failures of several entries in a row indicate a fault of the hubs, which the next entry would meet too.
+            backoff_seconds = compute_backoff(self._consecutive_failure_count)
+            self._consecutive_failure_count += 1
+            jitter = self._node.environment.random.uniform(0.5, 1.0)
+            await asyncio.sleep(max(backoff_seconds * jitter, _get_retry_after(error)))
+
+    async def retry_next(self) -> None:
+        segment_id = await self._retries.take_due()
+        entry = self._outbox.entries.get(segment_id)
+        if entry is None or not self._is_idle(entry):
+            self._retries.remove_entry(segment_id)
+        elif await self._attempt_entry(entry) is None:
+            # The cause has passed, so the others return to the queue in their order, in which caps prune them too.
+            # A much larger one may still not fit.
+            for other in self._outbox.entries.values():
+                if other.upload.size <= 2 * entry.upload.size and not other.has_local_fault:
+                    self._retries.remove_entry(other.upload.id)
+        self._outbox.changed.notify()
+
+    async def _attempt_entry(self, entry: OutboxEntry) -> ReplayHubError | None:
+        """Save and remove an entry. After a failure, schedule its retry and return the error."""
+        segment_id = entry.upload.id
+        self._active_ids.add(segment_id)
+        try:
+            # Another status is an outcome that is already known, after which only the removal failed.
+            status = await self._upload_entry(entry.upload) if entry.status == "queued" else entry.status
+            await self._outbox.complete_entry(segment_id, status)
+        except ReplayHubError as error:
+            await self._outbox.quarantine_if_damaged(segment_id)
+            if segment_id in self._outbox.entries and segment_id not in self._egress.held_ids:
+                logger.warning("Segment %s is still in the outbox, and will be retried: %s", segment_id, error)
+                entry.last_error = str(error)
+                entry.failure_count += 1
+                self._retries.record_failure(segment_id, _get_retry_after(error))
+            else:
+                self._retries.remove_entry(segment_id)
+            return error
+        finally:
+            self._active_ids.remove(segment_id)
+        self._retries.remove_entry(segment_id)
+        return None
+
+    async def _upload_entry(self, upload: Upload) -> PublicationStatus:
         try:
             self._node.catalog.check_not_pruned(upload.id)
             await self._node.links.changed.wait_until(self._list_hubs)
             with self._open_entry(upload.id) as read_chunks:
                 await self._save_segment(upload, read_chunks)
-            if self._retry_seconds > FIRST_RETRY_SECONDS:
-                self._retry_seconds = FIRST_RETRY_SECONDS
-                self._restore_order(upload.size)
-            # P1: a hub accepts an upload only after two hubs have synced both the bytes and the add.
-            await self._outbox.complete_entry(upload.id, "saved")
         except SegmentPrunedError:  # R2: only a prune in effect raises it, here or at the hub.
-            await self._outbox.complete_entry(upload.id, "pruned")
-        except ReplayHubError as error:
-            if upload.id in self._outbox.entries and upload.id not in self._egress.held_ids:
-                await self._schedule_retry(upload, error)
-        finally:
-            self._active_ids.remove(upload.id)
+            return "pruned"
+        return "saved"  # P1: a hub accepts an upload only after two hubs have synced both the bytes and the add.
 
     async def upload_arrival(self) -> None:
         """Upload a segment while its agent is still sending it. After a failure it is uploaded from the queue."""
@@ -119,7 +169,7 @@ class Uploader:
     @contextlib.contextmanager
     def _open_entry(self, segment_id: str) -> Iterator[ChunkReader]:
         files, entry = self._node.durable_files, self._outbox.entries.get(segment_id)
-        # A retry reads the pages that `_schedule_retry` verified, which can be intact when the disk's bytes are not.
+        # A retry reads the pages that `_attempt_entry` verified, which can be intact when the disk's bytes are not.
         file = (files.volume.open_file if entry and entry.last_error else files.volume.open_uncached)(segment_id)
         if file is None:
             raise UnavailableError("Its outbox file is missing.")
@@ -137,21 +187,3 @@ class Uploader:
             await upload_hedged(upload, start_transmission, self._list_hubs, self._throughput)
         finally:
             del self._start_times[upload.id]
-
-    def _restore_order(self, accepted_bytes: int) -> None:
-        """Undo the retries' rotation, because caps prune in the order of saving. What may be too large stays last."""
-
-        def get_rank(entry: OutboxEntry) -> tuple[bool, float]:
-            return entry.last_error is not None and entry.upload.size > accepted_bytes, entry.time
-
-        self._outbox.entries = {entry.upload.id: entry for entry in sorted(self._outbox.entries.values(), key=get_rank)}
-
-    async def _schedule_retry(self, upload: Upload, error: ReplayHubError) -> None:
-        logger.warning("Segment %s is not saved yet, and will be retried: %s", upload.id, error)
-        await self._outbox.quarantine_if_damaged(upload.id)
-        if entry := self._outbox.entries.pop(upload.id, None):
-            entry.last_error = str(error)
-            self._outbox.entries[upload.id] = entry  # To the end of the queue, so that it cannot block the others.
-        delay_seconds = self._retry_seconds * self._node.environment.random.uniform(0.5, 1.0)
-        self._retry_seconds = min(MAX_RETRY_SECONDS, 2 * self._retry_seconds)
-        await asyncio.sleep(max(delay_seconds, error.retry_after_seconds if isinstance(error, UnavailableError) else 0))
