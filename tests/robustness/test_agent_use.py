@@ -172,6 +172,7 @@ def test_repeated_flush_reports_every_lost_segment(create_network, monkeypatch):
     network.sites[0].kill()
     for segment_id in segment_ids:
         network.sites[0].get_segment_path(segment_id).unlink()
+    network.sites[0].execute_sql("DELETE FROM unsaved_segments")  # Only the agent knows of them now.
     network.sites[0].start()
     run_before_request(monkeypatch, GetReceipts, raise_interrupt)
     with pytest.raises(KeyboardInterrupt):

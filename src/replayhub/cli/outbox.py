@@ -10,8 +10,15 @@ from replayhub.cli import options
 from replayhub.cli.output import Progress, format_json, format_table, print_result, require_confirmation
 from replayhub.client.connection import NodeConnection
 from replayhub.client.listing import iterate_pages
+from replayhub.errors import NotFoundError
 from replayhub.names import validate_segment_id
-from replayhub.transport.messages.safety import DiscardOutbox, DiscardResult, ListOutbox, QueuedSegment
+from replayhub.transport.messages.safety import (
+    AcknowledgeLosses,
+    DiscardOutbox,
+    DiscardResult,
+    ListOutbox,
+    QueuedSegment,
+)
 from replayhub.units import format_age, format_count, format_size
 
 DISCARD_BATCH_SIZE = 64
@@ -29,7 +36,7 @@ def _format_entries(entries: list[QueuedSegment]) -> str:
     rows = [
         (
             entry.id,
-            entry.task or "unreadable",
+            entry.task or ("lost" if entry.is_lost else "unreadable"),
             ",".join(entry.agents),
             format_size(entry.size),
             format_age(entry.time, time.time()),
@@ -61,6 +68,30 @@ def list_entries(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
             click.echo(format_json(entry))
     else:
         click.echo(_format_entries(queued) if (queued := list(entries)) else "The outbox is empty.")
+
+
+@command.command("acknowledge")
+@click.argument("segment_ids", metavar="[ID]...", nargs=-1, type=options.ParsedType("id", validate_segment_id))
+@options.kit_option
+@options.yes_option
+@_timeout_option
+@options.json_option
+def acknowledge_losses(
+    segment_ids: tuple[str, ...], kit_path: Path, is_confirmed: bool, timeout_seconds: float, as_json: bool
+) -> None:
+    """Stop reporting lost segments, by default all of them. Queued segments are not affected."""
+    connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
+    lost_ids = {entry.id for entry in _iterate_outbox(connection) if entry.is_lost}
+    if other_ids := sorted(set(segment_ids) - lost_ids):
+        raise NotFoundError(f"The site does not list {', '.join(other_ids)} as lost. See 'replayhub outbox list'.")
+    selected_ids = sorted(set(segment_ids) or lost_ids)
+    if selected_ids and not is_confirmed:
+        require_confirmation(f"Accept the loss of {format_count(len(selected_ids), 'segment')}?")
+    acknowledged_ids = []
+    for start in range(0, len(selected_ids), DISCARD_BATCH_SIZE):
+        acknowledged_ids += connection.call(AcknowledgeLosses(selected_ids[start : start + DISCARD_BATCH_SIZE]))
+    text = f"Acknowledged the loss of {format_count(len(acknowledged_ids), 'segment')}."
+    print_result(acknowledged_ids, text, as_json=as_json)
 
 
 @command.command("discard")

@@ -9,6 +9,7 @@ import msgspec
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.health import MIN_FREE_BYTES, SLOW_LINK_REMEDY, collect_status, describe_link
 from replayhub.client.network import NetworkClient, describe_state
+from replayhub.client.saving_checks import find_outbox_problems
 from replayhub.errors import ReplayHubError
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import Kit
@@ -133,6 +134,7 @@ def _check_site(site: SiteStatus) -> Iterator[Finding]:
     yield Finding(
         "error" if site.is_link_too_slow else "ok", "bandwidth", site.name, describe_link(site), SLOW_LINK_REMEDY
     )
+    yield from (Finding("error", "outbox", *problem) for problem in find_outbox_problems(site))
     if site.held_count:
         detail = f"A schema holds back {format_count(site.held_count, 'segment')}."
         yield Finding(

@@ -8,6 +8,7 @@ import msgspec
 from replayhub.client.connection import Deadline
 from replayhub.client.fan_out import Outcomes
 from replayhub.client.network import PROBE_TIMEOUT_SECONDS, NetworkClient, describe_state
+from replayhub.client.saving_checks import find_outbox_problems
 from replayhub.errors import UnavailableError
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, ReportedSite, SiteStatus
@@ -104,6 +105,7 @@ def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
         return
     yield from _find_node_problems(site)
     yield from _find_disk_problems(site)
+    yield from map(str, find_outbox_problems(site))
     if site.held_count:
         yield f"{site.name} holds segments that match no schema: {site.held_count:,}. See 'replayhub outbox list'."
     if site.is_link_too_slow and site.prefetch_backlog_count:

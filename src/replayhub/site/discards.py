@@ -22,7 +22,8 @@ class Discarder:
         self._reporter = reporter
 
     async def discard_segments(self, segment_ids: list[str]) -> DiscardResult:
-        queued_ids, nonce = sorted(self._outbox.entries.keys() & segment_ids), self._node.environment.create_nonce()
+        outbox, nonce = self._outbox, self._node.environment.create_nonce()
+        queued_ids = sorted({key for key in segment_ids if key in outbox.entries or key in outbox.lost_entries})
         await self._record_discards([Discard(segment_id[:ID_PREFIX_LENGTH], nonce) for segment_id in queued_ids])
         discarded_ids = await self._egress.discard_entries(queued_ids)
         reports = await self._reporter.sync_reports() if discarded_ids else []

@@ -23,7 +23,7 @@ class Egress:
         self._node = node
         self._outbox = outbox
         # No upload is recorded on disk, which would delay it. So any entry of an earlier process may have been sent.
-        self._sent_ids = set(outbox.entries)
+        self._sent_ids = {*outbox.entries, *outbox.lost_entries}
         self._discarded_ids: set[str] = set()
         node.catalog.add_listeners.append(self._forget_listed)
 

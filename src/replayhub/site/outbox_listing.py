@@ -14,6 +14,7 @@ from replayhub.transport.messages import safety
 from replayhub.transport.service import Principal
 
 PAGE_ENTRY_COUNT = 256
+LOSS_REASON = f"It is lost: its file is damaged or missing. {safety.LOSS_REMEDY}"
 
 
 class OutboxListing:
@@ -24,7 +25,7 @@ class OutboxListing:
         self._uploader = uploader
 
     async def handle_list(self, _principal: Principal, request: safety.ListOutbox) -> safety.OutboxPage:
-        entries = self._outbox.entries
+        entries = self._outbox.entries | self._outbox.lost_entries
         segment_ids = heapq.nsmallest(PAGE_ENTRY_COUNT, (key for key in entries if key > (request.page_token or "")))
         exposed_ids = self._egress.find_exposed(segment_ids)
         page = [entries[segment_id] for segment_id in segment_ids]
@@ -33,16 +34,17 @@ class OutboxListing:
 
     async def _describe_entry(self, entry: OutboxEntry, *, needs_prune: bool) -> safety.QueuedSegment:
         upload, task, hold_reason = entry.upload, None, None
-        delay_reason = self._uploader.describe_delay(entry)
+        is_lost = upload.id in self._outbox.lost_entries
+        delay_reason = LOSS_REASON if is_lost else self._uploader.describe_delay(entry)
         if header := await self._node.environment.run_blocking(lambda: self._read_header(upload.id)):
             task = header.task
             try:
                 check_schema(self._node.catalog.settings, header)
             except SchemaMismatchError as error:
-                hold_reason = str(error)
+                hold_reason = delay_reason = str(error)
         agent_names = sorted(entry.agent_names)
         return safety.QueuedSegment(
-            upload.id, task, upload.size, agent_names, entry.time, needs_prune, hold_reason, hold_reason or delay_reason
+            upload.id, task, upload.size, agent_names, entry.time, needs_prune, hold_reason, delay_reason, is_lost
         )
 
     def _read_header(self, segment_id: str) -> SegmentHeader | None:

@@ -14,7 +14,7 @@ from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
-from replayhub.site import prefetch, reporter
+from replayhub.site import outbox_monitor, prefetch, reporter
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
@@ -28,7 +28,7 @@ from replayhub.site.prune_feed import list_prunes
 from replayhub.site.reader_requests import ReaderRequests
 from replayhub.site.recovery import SiteRecovery, is_registered
 from replayhub.site.sessions import Sessions
-from replayhub.site.uploader import ARRIVAL_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
+from replayhub.site.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, reader, safety, status
@@ -63,6 +63,7 @@ class Site(Node):
         self.agent_tokens = AgentTokens(self, options.agent_token_hash)
         self.egress = Egress(self, self.outbox)
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
+        self.outbox_monitor = outbox_monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
         needs = AgentNeeds(self.name, self.catalog, self.cursors.by_agent, self.outbox.find_published)
@@ -102,6 +103,7 @@ class Site(Node):
             safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
             safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
+            safety.AcknowledgeLosses: Route(AGENTS, self.outbox.handle_acknowledge_losses),
             safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
             reader.FindExcluded: Route(AGENTS, reader_requests.handle_find_excluded),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
@@ -116,9 +118,15 @@ class Site(Node):
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
+            repeat_forever(self.outbox_monitor.check_files, outbox_monitor.FILE_CHECK_INTERVAL_SECONDS),
+            repeat_forever(
+                lambda: self.outbox_monitor.report_changes(self.reporter.sync_reports),
+                outbox_monitor.REPORT_INTERVAL_SECONDS,
+            ),
             self.egress.release_held_entries(),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
+            *(repeat_forever(self.uploader.retry_next) for _ in range(RETRY_CONCURRENCY)),
             *(repeat_forever(self.uploader.upload_arrival) for _ in range(ARRIVAL_CONCURRENCY)),
             *(
                 repeat_forever(lambda: self.prefetcher.serve_demand(self.uploader.has_slow_upload))
@@ -208,6 +216,7 @@ class Site(Node):
             waiting_for=self.recovery.list_awaited_hubs() if self.disk.is_recovering else [],
             outbox_count=len(self.outbox.entries),
             outbox_bytes=self.outbox.used_bytes,
+            outbox_faults=self.outbox_monitor.get_faults(),
             outbox_capacity_bytes=self.options.outbox_bytes,
             held_count=len(self.outbox.entries.keys() & self.egress.held_ids),
             output_bytes_per_second=self.output_meter.get_bytes_per_second(),

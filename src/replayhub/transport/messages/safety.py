@@ -9,6 +9,8 @@ from replayhub.names import Name, SegmentId
 from replayhub.segment.header import MAX_COLUMN_COUNT
 from replayhub.transport.messages.base import DEFAULT_REASON, Empty, Reason, Request, SegmentIds
 
+LOSS_REMEDY = "Publish it again, or accept the loss with 'replayhub outbox acknowledge'."
+
 
 class SetSchema(Request[Empty]):
     """Replaces the schema of a task. Without columns, removes it."""
@@ -46,6 +48,7 @@ class QueuedSegment(msgspec.Struct):
     needs_prune: bool  # It may have reached a hub, so discarding it does not recall it.
     hold_reason: str | None  # Why a schema keeps it from being uploaded.
     delay_reason: str  # Why it is not saved yet, whatever the cause.
+    is_lost: bool = False  # Its file is damaged or missing.
 
 
 class OutboxPage(msgspec.Struct):
@@ -63,6 +66,12 @@ class DiscardResult(msgspec.Struct):
 
 
 class DiscardOutbox(Request[DiscardResult]):
+    ids: SegmentIds
+
+
+class AcknowledgeLosses(Request[list[str]]):
+    """Stops reporting the lost segments among `ids`, and returns them. Queued segments are not affected."""
+
     ids: SegmentIds
 
 

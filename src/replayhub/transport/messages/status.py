@@ -50,6 +50,12 @@ class NodeStatus(msgspec.Struct, kw_only=True, tag_field="role"):
         return self.state in {"starting", "recovering"}
 
 
+class OutboxFaults(msgspec.Struct, frozen=True):
+    lost_count: int = 0  # Unsaved segments whose file is damaged or missing.
+    unreadable_count: int = 0
+    stall_reason: str | None = None  # Why a segment with an intact file is persistently not saved.
+
+
 class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     outbox_count: int
     outbox_bytes: int
@@ -58,6 +64,7 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     downloaded_bytes: int  # Received from hubs by this process, abandoned transfers included.
     agents: list[AgentStatus]
     held_count: int = 0  # Outbox entries that a schema keeps from being uploaded.
+    outbox_faults: OutboxFaults = OutboxFaults()
     outbox_capacity_bytes: int | None = None
     download_bytes_per_second: float | None = None  # While downloading. None until that has been measured.
 
