@@ -1,32 +1,70 @@
 """The registrations of sites, and the mirror of their cursors and status (R16)."""
 
-import contextlib
+import asyncio
+from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import asdict, replace
 
-from replayhub.catalog.dot_sets import DotSet, import_dot_set
-from replayhub.catalog.settings import SiteRegistration
-from replayhub.errors import InvalidCheckpointError, PermissionDeniedError
+from replayhub.catalog.database import Transaction
+from replayhub.catalog.dot_sets import DotSet
+from replayhub.catalog.settings import Credential, SiteRegistration
+from replayhub.concurrency import KeyedLock
+from replayhub.errors import LimitExceededError, PermissionDeniedError
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.learned_sets import LearnedSets
 from replayhub.node.base import Node
 from replayhub.transport.messages.base import Empty
-from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport, StoreSiteReport
-from replayhub.transport.messages.status import ReportedSite
+from replayhub.transport.messages.replication import (
+    MAX_REPORTED_STATUS_BYTES,
+    GetSiteReport,
+    RegisterSite,
+    SiteReport,
+    StoreSiteReport,
+)
+from replayhub.transport.messages.status import ReportedSite, SiteStatus
 from replayhub.transport.messages.sync import DiskVersion
 from replayhub.transport.service import Principal
+from replayhub.transport.tokens import TokenIndex
 
 ACTIVE_AGENT_SECONDS = 24 * 3600.0
+IMPORT_BYTES_PER_SECOND = 1e6  # The pause after each cursor leaves the event loop to other clients.
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS site_reports (site TEXT PRIMARY KEY, time REAL NOT NULL, report BLOB NOT NULL)"
 
-_decode_report = msgspec.msgpack.Decoder(SiteReport).decode
+
+class _StoredReport(SiteReport):
+    root_hash: str = ""  # Identifies the credential that sent it. Empty in the rows of format version 1.
+
+
+class _Summary(NamedTuple):
+    """What a hub keeps in memory of a stored report."""
+
+    status: SiteStatus
+    time: float
+    root_hash: str
+    version: tuple[int, int]
+    disk: DiskVersion
+    learned: LearnedSets
+
+
+def _summarize_report(report: _StoredReport, time: float) -> _Summary:
+    return _Summary(report.status.limit_reasons(), time, report.root_hash, report.version, report.disk, LearnedSets())
 
 
 class SiteReports:
     def __init__(self, node: Node, author: RecordAuthor) -> None:
         node.database.create_tables(_SCHEMA)
         self._node = node
+        self._settings = node.catalog.settings
         self._author = author
+        self._tokens = TokenIndex(self._settings)
+        self._locks = KeyedLock()
+        self._summaries: dict[str, _Summary] = {}
+        for site_name, time in node.database.query("SELECT site, time FROM site_reports"):
+            report = self._read_report(site_name)
+            summary = self._summaries[site_name] = _summarize_report(report, time)
+            list(summary.learned.import_cursors(node.catalog, report, time))
 
     async def handle_register(self, principal: Principal, request: RegisterSite) -> Empty:
         if self._node.catalog.settings.get(SiteRegistration, principal.name) is None:
@@ -35,37 +73,62 @@ class SiteReports:
         return Empty()
 
     async def handle_store(self, principal: Principal, request: StoreSiteReport) -> DiskVersion | None:
-        report, previous = request.report, self._get_report(principal.name)
-        if report.status.name != principal.name:
-            raise PermissionDeniedError(f"Site {principal.name} may not report for {report.status.name!r}.")
-        if previous is None or report.version >= previous.version:
-            row = principal.name, self._node.environment.get_wall_time(), msgspec.msgpack.encode(report)
-            await self._node.database.execute("INSERT OR REPLACE INTO site_reports VALUES (?, ?, ?)", *row)
+        if request.report.status.name != principal.name:
+            raise PermissionDeniedError(f"Site {principal.name} may not report for {request.report.status.name!r}.")
+        async with self._locks.hold(principal.name):
+            root_hash = self._tokens.get_credential(principal.token_hash).token_hashes[0]
+            previous = self._get_valid_summary(principal.name)
+            if previous is None or request.report.version >= previous.version:
+                await self._store_report(_StoredReport(**asdict(request.report), root_hash=root_hash))
         return previous.disk if previous else None
 
+    async def _store_report(self, report: _StoredReport) -> None:
+        summary = _summarize_report(report, self._node.environment.get_wall_time())
+        if len(msgspec.msgpack.encode(summary.status)) > MAX_REPORTED_STATUS_BYTES:
+            raise LimitExceededError(f"report.status exceeds the limit of {MAX_REPORTED_STATUS_BYTES} bytes.")
+        for byte_count in summary.learned.import_cursors(self._node.catalog, report, summary.time):
+            await asyncio.sleep(byte_count / IMPORT_BYTES_PER_SECOND)
+        row = report.status.name, summary.time, msgspec.msgpack.encode(report)
+
+        def write_report(transaction: Transaction) -> None:
+            transaction.execute("INSERT OR REPLACE INTO site_reports VALUES (?, ?, ?)", *row)
+            transaction.on_commit(lambda: self._summaries.update({report.status.name: summary}))
+
+        await self._node.database.write(write_report)
+
     async def handle_get(self, principal: Principal, _request: GetSiteReport) -> SiteReport | None:
-        return self._get_report(principal.name)
+        if principal.name not in self._summaries:
+            return None
+        report = self._read_report(principal.name)
+        if self._get_valid_summary(principal.name):
+            return report
+        # Whoever held the earlier credential may have forged this report. Only its withdrawals remain, so that a
+        # backup restored after a reissue undoes none. To forge one takes the ID of an unsaved segment or the hash of
+        # the agents' current token, and no hub reveals either.
+        status, disk = replace(report.status, agents=[]), DiskVersion(0, 0, 0, b"")
+        return SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes)
 
     def list_sites(self) -> list[ReportedSite]:
-        return [ReportedSite(report.status, time) for time, report in self._list_reports()]
+        return [ReportedSite(summary.status, summary.time) for summary in self._list_valid_summaries()]
 
     def list_active_cursors(self) -> list[DotSet]:
-        """Return the committed sets of recently active agents. They only order prune candidates."""
-        cursors = []
+        """Return, from memory, one set for each site with recently active agents: what all of them have committed."""
         earliest_time = self._node.environment.get_wall_time() - ACTIVE_AGENT_SECONDS
-        for _, report in self._list_reports():
-            for agent in report.status.agents:
-                if agent.last_pull_time and agent.last_pull_time >= earliest_time:
-                    with contextlib.suppress(InvalidCheckpointError):
-                        cursor, _ = import_dot_set(self._node.catalog, report.committed_cursors.get(agent.name, b""))
-                        cursors.append(DotSet(cursor.get_scanned()))  # An agent needs no task that it filters out.
-        return cursors
+        learned = (summary.learned.get_learned_positions(earliest_time) for summary in self._list_valid_summaries())
+        return [DotSet(positions) for positions in learned if positions is not None]
 
-    def _get_report(self, site_name: str) -> SiteReport | None:
-        rows = self._node.database.query("SELECT report FROM site_reports WHERE site = ?", site_name)
-        return _decode_report(rows[0][0]) if rows else None
+    def _read_report(self, site_name: str) -> _StoredReport:
+        [(data,)] = self._node.database.query("SELECT report FROM site_reports WHERE site = ?", site_name)
+        return msgspec.msgpack.decode(data, type=_StoredReport)
 
-    def _list_reports(self) -> list[tuple[float, SiteReport]]:
-        rows = self._node.database.query("SELECT site, time, report FROM site_reports ORDER BY site")
-        get_state = self._node.catalog.settings.get_access_state
-        return [(time, _decode_report(report)) for site, time, report in rows if get_state(site) != "revoked"]
+    def _list_valid_summaries(self) -> list[_Summary]:
+        return list(filter(None, map(self._get_valid_summary, sorted(self._summaries))))
+
+    def _get_valid_summary(self, site_name: str) -> _Summary | None:
+        """A report is void once the credential that sent it is reissued or revoked."""
+        summary, credential = self._summaries.get(site_name), self._settings.get(Credential, site_name)
+        if summary is None or credential is None or self._settings.get_access_state(site_name) == "revoked":
+            return None
+        if summary.root_hash:
+            return summary if summary.root_hash in credential.token_hashes else None
+        return summary if credential.epoch == 0 or summary.time > credential.time else None

@@ -1,17 +1,23 @@
 """Mirrors the site's cursors and status to the hubs, for recovery, retention and monitoring (R16)."""
 
+import asyncio
+import logging
 import math
 from collections.abc import Callable
 
-from replayhub.catalog.dot_sets import export_dot_set
-from replayhub.concurrency import get_time
+from replayhub.concurrency import gather_all, get_time
+from replayhub.errors import ReplayHubError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import CursorStore
+from replayhub.site.report_contents import CursorExporter
+from replayhub.transport.messages.base import normalize_reason
 from replayhub.transport.messages.replication import Discard, GetSiteReport, SiteReport, StoreSiteReport
 from replayhub.transport.messages.status import SiteStatus
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
 
 DISCARDS_KEY = "discards"
 CHECK_INTERVAL_SECONDS = 0.5
@@ -34,6 +40,17 @@ class Reporter:
         self._last_commit_count = 0
         self._last_urgent_state: object = None
         self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
+        self._exporter = CursorExporter(node.catalog)
+        self._export_lock = asyncio.Lock()
+        self._omitted_names: list[str] = []
+        self._errors: dict[str, str] = {}  # Why the latest report was not stored, by hub name.
+
+    def get_mirror_error(self) -> str | None:
+        """Return why a reachable hub lacks a cursor of this site. Unreachable hubs are reported as links."""
+        errors = [self._errors[link.name] for link in self._node.links.list_reachable() if link.name in self._errors]
+        if self._omitted_names:
+            errors.append(f"The report has no space for the cursors of: {', '.join(self._omitted_names)}.")
+        return normalize_reason(" ".join(errors)) if errors else None
 
     async def report_if_due(self) -> None:
         node = self._node
@@ -41,7 +58,7 @@ class Reporter:
             return
         # A new agent session may have loaded a smaller cursor, and a replaced token must outlast a restore.
         agent_sessions = [cursor.session and cursor.session.id for cursor in self._cursors.by_agent.values()]
-        urgent_state = agent_sessions, self._tokens.revoked_hashes
+        urgent_state = agent_sessions, self._tokens.revoked_hashes, self.get_mirror_error()
         is_busy = node.database.commit_count != self._last_commit_count
         is_due = get_time() - self._last_time >= (BUSY_INTERVAL_SECONDS if is_busy else IDLE_INTERVAL_SECONDS)
         if is_due or urgent_state != self._last_urgent_state:
@@ -67,16 +84,33 @@ class Reporter:
         self, links: list[HubLink], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS
     ) -> list[HubLink]:
         """Return those of `links` that answered."""
+        report = await self._create_report()
+        answered_links = []
+
+        async def send_to_hub(link: HubLink) -> None:
+            try:
+                await self._store_report(link, report, timeout_seconds)
+            except ReplayHubError as error:
+                if link.name not in self._errors:
+                    logger.warning("%s did not store this site's report: %s", link.name, error)
+                self._errors[link.name] = f"{link.name} did not store the report: {error}"
+            else:
+                answered_links.append(link)
+                self._errors.pop(link.name, None)
+
+        await gather_all(*map(send_to_hub, links))
+        return answered_links
+
+    async def _store_report(self, link: HubLink, report: SiteReport, timeout_seconds: float) -> None:
+        previous_disk = await link.channel.call(StoreSiteReport(report), timeout_seconds)
+        await self._node.disk.check_witness(previous_disk, link.name)
+
+    async def _create_report(self) -> SiteReport:
         node = self._node
-        report = SiteReport(
-            self._get_status(),
-            {name: export_dot_set(node.catalog, item.committed) for name, item in self._cursors.by_agent.items()},
-            node.disk.recovery_count,
-            node.disk.get_version(),
-            node.database.get_value(DISCARDS_KEY, list[Discard]) or [],
-            self._tokens.revoked_hashes,
-        )
-        previous_disks = await call_each(links, StoreSiteReport(report), timeout_seconds)
-        for hub_name, previous_disk in previous_disks.items():
-            await node.disk.check_witness(previous_disk, hub_name)
-        return [link for link in links if link.name in previous_disks]
+        async with self._export_lock:
+            # These are read in one step, so the report's version is that of its contents.
+            status, cursors = self._get_status().limit_reasons(), list(self._cursors.by_agent.values())
+            version = node.disk.recovery_count, node.disk.get_version()
+            withdrawals = node.database.get_value(DISCARDS_KEY, list[Discard]) or [], self._tokens.revoked_hashes
+            committed, rejected, self._omitted_names = await self._exporter.export_cursors(cursors)
+        return SiteReport(status, committed, *version, *withdrawals, rejected)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from replayhub.catalog.settings import Credential, RenewedToken, Role, Settings
+from replayhub.errors import AuthenticationError
 
 TOKEN_LIFETIME_SECONDS = 825 * 86_400.0
 
@@ -39,6 +40,12 @@ class TokenIndex:
             self._change_count = self._settings.change_count
             self._grants = self._collect_grants()
         return self._grants.get(token_hash)
+
+    def get_credential(self, token_hash: str) -> Credential:
+        """Look an authenticated token up again: a reissue may have taken effect while its request waited."""
+        if grant := self.find_grant(token_hash):
+            return grant.credential
+        raise AuthenticationError("The token's credential was reissued during the request.")
 
     def _collect_grants(self) -> dict[str, Grant]:
         credentials, grants = self._settings.get_all(Credential), {}

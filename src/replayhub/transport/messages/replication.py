@@ -4,9 +4,9 @@ from typing import Annotated
 
 import msgspec
 
-from replayhub.names import SegmentId
+from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, SegmentIds, Upload
-from replayhub.transport.messages.status import SiteStatus
+from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus
 from replayhub.transport.messages.sync import DiskVersion, HubState
 
 MAX_SMALL_REPLICA_COUNT = 128
@@ -79,6 +79,11 @@ class RegisterSite(Request[Empty]):
 
 MAX_DISCARD_COUNT = 10_000
 MAX_REVOKED_TOKEN_COUNT = 10_000
+MAX_MIRRORED_BYTES = 4 * 1024 * 1024  # Of all the dot sets in one report.
+MAX_REPORTED_STATUS_BYTES = 512 * 1024
+MAX_REPORT_BYTES = 6 * 1024 * 1024  # More than the sum of all parts at their limits.
+
+PortableSets = Annotated[dict[Name, bytes], msgspec.Meta(max_length=MAX_AGENT_COUNT)]  # Dot sets by agent name.
 
 
 class Discard(msgspec.Struct, array_like=True, frozen=True):
@@ -90,11 +95,12 @@ class Discard(msgspec.Struct, array_like=True, frozen=True):
 
 class SiteReport(msgspec.Struct):
     status: SiteStatus
-    committed_cursors: dict[str, bytes]  # Portable dot sets by agent name.
+    committed_cursors: PortableSets
     recovery_count: Count
     disk: DiskVersion
     discards: Annotated[list[Discard], msgspec.Meta(max_length=MAX_DISCARD_COUNT)] = []
     revoked_token_hashes: Annotated[list[str], msgspec.Meta(max_length=MAX_REVOKED_TOKEN_COUNT)] = []  # Of agents.
+    rejected_sets: PortableSets = {}
 
     @property
     def version(self) -> tuple[int, int]:

@@ -9,6 +9,10 @@ from replayhub.names import Name
 from replayhub.transport.messages.base import Names, Request
 
 MAX_REPORT_AGE_SECONDS = 300.0
+MAX_AGENT_COUNT = 1000
+MAX_REJECTION_COUNT = 1000  # Of one agent.
+MAX_LINK_COUNT = 256
+MAX_REPORTED_REASON_BYTES = 128 * 1024  # Of one site, segment IDs included.
 MAX_NAMED_LOST_COUNT = 20
 
 NodeState = Literal["starting", "recovering", "ready", "leaving", "drained"]
@@ -24,24 +28,40 @@ class LinkStatus(msgspec.Struct):
     error: str | None
 
 
+_RejectedId = Annotated[str, msgspec.Meta(min_length=64, max_length=64)]
+
+
 class AgentStatus(msgspec.Struct):
-    name: str
+    name: Name
     backlog_count: int  # Adds that no pull of this agent has passed yet; an upper bound on its unlearned segments.
     uncommitted_count: int
     last_pull_time: Timestamp | None
-    rejections: dict[str, str]  # Reasons by segment ID.
+    rejections: Annotated[dict[_RejectedId, str], msgspec.Meta(max_length=MAX_REJECTION_COUNT)]  # The latest reasons.
+    rejection_count: int = 0
+
+    def __post_init__(self) -> None:
+        self.rejection_count = max(self.rejection_count, len(self.rejections))
+
+    def limit_reasons(self, limit_bytes: int) -> "AgentStatus":
+        latest = []
+        for segment_id, reason in reversed(self.rejections.items()):
+            limit_bytes -= len(segment_id) + len(reason.encode())
+            if limit_bytes < 0:
+                break
+            latest.append((segment_id, reason))
+        return msgspec.structs.replace(self, rejections=dict(reversed(latest)))
 
 
 class NodeStatus(msgspec.Struct, kw_only=True, tag_field="role"):
     name: str
     state: NodeState
-    waiting_for: list[str]  # The hubs that a starting or recovering node has yet to sync with.
+    waiting_for: Names  # The hubs that a starting or recovering node has yet to sync with.
     segment_count: int
     segment_bytes: int
     damaged_row_count: int
     cache_bytes: int
     free_bytes: int
-    links: list[LinkStatus]
+    links: Annotated[list[LinkStatus], msgspec.Meta(max_length=MAX_LINK_COUNT)]
     output_bytes_per_second: float = 0.0  # Of the network. A site counts only what it prefetches.
     credential_expiry_time: Timestamp | None = None
 
@@ -62,11 +82,17 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     oldest_queued_time: Timestamp | None
     prefetch_backlog_count: int
     downloaded_bytes: int  # Received from hubs by this process, abandoned transfers included.
-    agents: list[AgentStatus]
+    agents: Annotated[list[AgentStatus], msgspec.Meta(max_length=MAX_AGENT_COUNT)]
     held_count: int = 0  # Outbox entries that a schema keeps from being uploaded.
     outbox_faults: OutboxFaults = OutboxFaults()
     outbox_capacity_bytes: int | None = None
     download_bytes_per_second: float | None = None  # While downloading. None until that has been measured.
+    mirror_error: str | None = None  # Why a reachable hub lacks the site's latest cursors.
+
+    def limit_reasons(self) -> "SiteStatus":
+        """Return a copy in which the agents with rejections have equal shares of MAX_REPORTED_REASON_BYTES."""
+        share_bytes = MAX_REPORTED_REASON_BYTES // max(1, sum(bool(agent.rejections) for agent in self.agents))
+        return msgspec.structs.replace(self, agents=[agent.limit_reasons(share_bytes) for agent in self.agents])
 
     @property
     def is_link_too_slow(self) -> bool:
