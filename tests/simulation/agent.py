@@ -34,29 +34,39 @@ class SimulatedAgent:
         self._session = self._create_session()
         self._received_ids = set()
         self._checkpoints = []
-        self._repeatable_ids = set()  # Learned but not committed when the site lost its disk.
-        self._uncommitted_ids = set()
 
     def _create_session(self):
         return ClientSession(self.name, "all", lambda: f"{self._generator.getrandbits(64):x}")
 
     async def run_workload(self):
-        actions = [self.publish_segment] * 5 + [self.pull_some] * 5 + [self.save_checkpoint] * 2 + [self.restart]
+        actions = [self.publish_random_segment, self.pull_some] * 5 + [self.save_checkpoint] * 2 + [self.restart]
         while self._world.is_under_load:
             await asyncio.sleep(self._generator.expovariate(2))
             with contextlib.suppress(UnavailableError, NotFoundError, SegmentPrunedError):
                 await self._generator.choice(actions)()
 
-    async def publish_segment(self):
-        generator, payloads = self._generator, self._oracle.payloads
-        if payloads and generator.random() < 0.2:
-            segment_id = generator.choice(list(payloads)[-generator.choice([1, 100]) :])
+    def create_segment(self):
+        rows = np.frombuffer(self._generator.randbytes(self._generator.randrange(500, 1300)), np.uint8)
+        segment = encode_segment({"rows": rows}, self._generator.choice(TASKS))
+        self._oracle.payloads[segment.id] = b"".join(segment.buffers)
+        return segment.id
+
+    async def publish_random_segment(self):
+        generator, known_ids = self._generator, list(self._oracle.payloads)
+        if known_ids and generator.random() < 0.2:
+            await self.publish_segment(generator.choice(known_ids[-generator.choice([1, 100]) :]))
         else:
-            rows = np.frombuffer(generator.randbytes(generator.randrange(500, 1300)), np.uint8)
-            segment = encode_segment({"rows": rows}, generator.choice(TASKS))
-            segment_id, payloads[segment.id] = segment.id, b"".join(segment.buffers)
+            await self.publish_segment(self.create_segment())
+
+    async def publish_until_queued(self, segment_id):
+        while segment_id not in self.queued_ids.keys() | self._oracle.pruned_ids:
+            with contextlib.suppress(UnavailableError, SegmentPrunedError):
+                await self.publish_segment(segment_id)
+            await asyncio.sleep(0.2)
+
+    async def publish_segment(self, segment_id):
         self.published_ids.add(segment_id)
-        loss_count, data = self.site.disk_loss_count, payloads[segment_id]
+        loss_count, data = self.site.disk_loss_count, self._oracle.payloads[segment_id]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(3):
                 await self._channel.put_segment(Upload(segment_id, len(data), self.name), yield_once(data))
@@ -78,9 +88,11 @@ class SimulatedAgent:
             for delivery in list(session.unyielded.values()):
                 if self._generator.random() < abandon_probability:
                     return False
-                with contextlib.suppress(SegmentPrunedError):
+                try:
                     self._learn_segment(delivery.segment.id, await self._read_segment(delivery))
-                del session.unyielded[delivery.segment.id]
+                    session.mark_yielded(delivery.segment.id)
+                except SegmentPrunedError:
+                    del session.unyielded[delivery.segment.id]
             if batch.is_finished or not batch.deliveries:
                 self._world.counts["R17: segments pending"] += not batch.is_finished
                 return batch.is_finished
@@ -101,20 +113,18 @@ class SimulatedAgent:
 
     def _learn_segment(self, segment_id, data):
         self._oracle.require(data == self._oracle.payloads[segment_id], f"P4: {self.name} got corrupt bytes")
-        is_repeat = segment_id in self.learned_ids - self._repeatable_ids
-        self._oracle.require(not is_repeat, f"R15: {self.name} learned {segment_id} twice")
+        self._oracle.require(segment_id not in self.learned_ids, f"R15: {self.name} learned {segment_id} twice")
         self.learned_ids.add(segment_id)
-        self._uncommitted_ids.add(segment_id)
 
     async def save_checkpoint(self):
         checkpoint = await self._call(lambda: self._session.describe_progress(CreateCheckpoint))
-        self._checkpoints.append((checkpoint, set(self.learned_ids), set(self._repeatable_ids)))
+        self._checkpoints.append((checkpoint, set(self.learned_ids)))
         if self._generator.random() < 0.7:
             await self._commit()
 
     async def _commit(self):
         self._session.committed = await self._call(lambda: self._session.describe_progress(Commit))
-        self._uncommitted_ids.clear()
+        self._session.uncommitted_ids.clear()
 
     async def restart(self):
         """Start a new process from one of the latest checkpoints, and check that the old process is fenced."""
@@ -128,8 +138,8 @@ class SimulatedAgent:
             self._oracle.require(loss_count != self.site.disk_loss_count, f"R17: two processes use {self.name}")
         except (AgentFencedError, NotFoundError, UnavailableError) as error:
             self._world.counts["R17: process fenced"] += isinstance(error, AgentFencedError)
-        checkpoint, learned_ids, repeatable_ids = self._generator.choice(self._checkpoints[-3:])
-        self.learned_ids, self._repeatable_ids, self._uncommitted_ids = set(learned_ids), set(repeatable_ids), set()
+        checkpoint, learned_ids = self._generator.choice(self._checkpoints[-3:])
+        self.learned_ids = set(learned_ids)
         self._session.begin_reopen(checkpoint)
 
     async def _retry_open(self):
@@ -145,11 +155,13 @@ class SimulatedAgent:
             self._session.complete_open(request, await self._channel.call(request, 2.0))
 
     async def _call(self, create_request):
+        """The asynchronous equivalent of `SessionChannel.call`."""
         await self._open_session()
         try:
             return await self._channel.call(create_request(), 2.0)
         except NotFoundError:
             self._oracle.require(self.site.disk_loss_count, f"R14: the session of {self.name} was not durable")
-            self._repeatable_ids |= self._uncommitted_ids
-            self._session.begin_reopen(self._session.committed)
-            raise
+            self._world.counts["R16: session reopened"] += 1
+            self._session.begin_reopen(self._session.committed, self._session.uncommitted_ids)
+        await self._open_session()
+        return await self._channel.call(create_request(), 2.0)

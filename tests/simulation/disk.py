@@ -49,6 +49,7 @@ class Disk:
     is_stale: bool = False
     is_full: bool = False
     sync_failure_probability: float = 0.0
+    written_file_count: int = 0
 
 
 class SimulatedFile:
@@ -82,6 +83,7 @@ class SimulatedFile:
 
     def publish(self, segment_id):
         self._volume.directory.names[segment_id] = self._inode
+        self._volume.disk.written_file_count += 1
 
 
 class SimulatedVolume:

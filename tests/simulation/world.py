@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 CONVERGENCE_SECONDS = 60  # P4
 REPAIR_SECONDS = 180
+IDLE_SECONDS = 12  # Longer than the interval at which repair retries a small backlog.
 MAX_STEP_COUNT = 3_000_000
 
 
@@ -120,9 +121,38 @@ class World:
         self.log("faults have stopped")
         await self._wait_until(functools.partial(self._find_unlisted, set(self.oracle.saved_ids)), CONVERGENCE_SECONDS)
         await asyncio.gather(*workloads)
+        await self._save_new_segments(self.agents)
         await self._wait_until(self._find_unfinished_work, REPAIR_SECONDS)
         for agent in self.agents:
             await self._check_learning_is_complete(agent)
+        if not any(agent.learned_ids for agent in self.agents):
+            raise ViolationError("Liveness: no agent was handed any segment")
+        await self._wait_until_idle()
+
+    async def _save_new_segments(self, agents):
+        publishers = {agent.create_segment(): agent for agent in agents}
+        for segment_id, agent in publishers.items():
+            self.client_process.start_task(agent.publish_until_queued(segment_id))
+
+        def find_unsaved():
+            for segment_id in sorted(publishers.keys() - self.oracle.saved_ids - self.oracle.pruned_ids):
+                yield f"Liveness: {segment_id} of {publishers[segment_id].name} is not saved"
+
+        await self._wait_until(find_unsaved, REPAIR_SECONDS)
+
+    async def _wait_until_idle(self):
+        """Wait until no node has written a segment file for `IDLE_SECONDS`. No client may be active."""
+        first_seen_times = {}
+
+        def find_writers():
+            now = self.loop.time()
+            return [
+                f"Quiescence: {name} keeps copying segments"
+                for name, machine in self.machines.items()
+                if now < first_seen_times.setdefault((name, machine.disk.written_file_count), now) + IDLE_SECONDS
+            ]
+
+        await self._wait_until(find_writers, REPAIR_SECONDS)
 
     async def _wait_until(self, find_problems, timeout_seconds):
         end_time = self.loop.time() + timeout_seconds
