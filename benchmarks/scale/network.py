@@ -12,10 +12,10 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-import apsw
 import msgspec
 
 from benchmarks.scale.history import build_catalog
+from replayhub.catalog.page_checksums import open_connection
 from replayhub.client.network import NetworkClient
 from replayhub.client.verification import run_check
 from replayhub.deployment.config import NodeDirectory
@@ -112,7 +112,7 @@ def get_database_path(node: LocalNode) -> Path:
 
 
 def execute_sql(hub: LocalNode, sql: str, *parameters: object) -> list[tuple]:
-    with contextlib.closing(apsw.Connection(str(get_database_path(hub)))) as database:
+    with contextlib.closing(open_connection(get_database_path(hub))) as database:
         return database.execute(sql, parameters).fetchall()
 
 

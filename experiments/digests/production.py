@@ -76,7 +76,7 @@ class RowChecksums:
 
     def record_writes(self, rows):
         for position, body in rows:
-            catalog_rows._compute_checksum(position, body)
+            catalog_rows.compute_checksum(position, body)
 
     def find_differences(self, _call_peer):
         for sequence_range in list_ranges(self._catalog.vector.heads, audit.SLICE_ID_COUNT):

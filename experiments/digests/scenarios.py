@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 
-import apsw
 import msgspec
 
 from benchmarks.scale.history import open_database
 from replayhub.catalog import rows
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.database import Transaction
+from replayhub.catalog.page_checksums import open_connection
 from replayhub.catalog.records import Add, Run
 
 HUB_COUNT_PER_SIDE = 3
@@ -36,7 +36,7 @@ def partition_catalogs(paths, difference_count, generator):
 
 @contextlib.contextmanager
 def edit_random_rows(path, row_count, generator):
-    with contextlib.closing(apsw.Connection(str(path))) as connection, connection:
+    with contextlib.closing(open_connection(path)) as connection, connection:
         yield connection, generator.sample(connection.execute("SELECT position FROM records").get, row_count)
 
 

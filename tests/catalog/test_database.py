@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks.scale.history import open_database
 from replayhub.catalog.database import FORMAT_VERSION, Database, DatabaseDamagedError
+from replayhub.catalog.page_checksums import open_connection
 from replayhub.concurrency import cancel_tasks, run_in_thread
 from replayhub.errors import ConfigurationError, ConflictError, StorageFullError
 from tests.harness.coroutines import run_async
@@ -68,7 +69,7 @@ async def test_cancelled_write_returns_only_after_its_commit(tmp_path):
 
 
 def test_newer_format_is_refused(tmp_path):
-    with contextlib.closing(apsw.Connection(str(tmp_path / "catalog.db"))) as connection:
+    with contextlib.closing(open_connection(tmp_path / "catalog.db")) as connection:
         connection.pragma("user_version", FORMAT_VERSION + 1)
     with pytest.raises(ConfigurationError, match="Upgrade"):
         Database(tmp_path / "catalog.db", run_in_thread)

@@ -8,9 +8,9 @@ import tempfile
 import tomllib
 from pathlib import Path
 
-import apsw
 import tomli_w
 
+from replayhub.catalog.page_checksums import open_connection
 from replayhub.client.listing import iterate_segments
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.local_network import LocalNode
@@ -108,7 +108,7 @@ class Node(LocalNode):
     def execute_sql(self, statement, *parameters):
         """Kill the node, and return the rows of a statement on its database."""
         self.kill()
-        with contextlib.closing(apsw.Connection(str(self.data_path / "catalog.db"))) as connection:
+        with contextlib.closing(open_connection(self.data_path / "catalog.db")) as connection:
             return connection.execute(statement, parameters).fetchall()
 
     def get_status(self):

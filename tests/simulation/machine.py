@@ -12,6 +12,7 @@ import random
 import apsw
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
+from replayhub.catalog.page_checksums import open_connection
 from replayhub.concurrency import defer_cancellation
 from replayhub.node.environment import Environment
 from tests.simulation.disk import Disk, SimulatedVolume
@@ -54,8 +55,10 @@ class Machine:
             self.disk.cache.lose_power(self._world.generator)
 
     def take_backup(self):
-        self.query("SELECT 1")
-        self.backup = self.disk.durable.copy(), self.disk.cache.copy(), self._inspection_connection.serialize("main")
+        path = self._world.directory / "backup"
+        path.write_bytes(b"")
+        self.query("VACUUM INTO ?", str(path))
+        self.backup = self.disk.durable.copy(), self.disk.cache.copy(), path.read_bytes()
 
     def replace_disk(self, backup=None):
         """Install an empty disk, or one restored from `backup`."""
@@ -71,8 +74,8 @@ class Machine:
 
     def query(self, sql, *parameters):
         """Run `sql` on the committed state of the catalog, whether or not the node is running."""
-        self._inspection_connection = self._inspection_connection or apsw.Connection(str(self._database_path))
-        with contextlib.suppress(apsw.SQLError, apsw.BusyError):  # A new disk has no tables.
+        self._inspection_connection = self._inspection_connection or open_connection(self._database_path)
+        with contextlib.suppress(apsw.SQLError, apsw.BusyError, apsw.CorruptError):  # A new disk has no tables.
             return self._inspection_connection.execute(sql, parameters).fetchall()
         return []
 

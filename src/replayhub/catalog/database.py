@@ -8,7 +8,8 @@ performs all writes and checkpoints, and no read transaction spans a network wai
 """
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+import contextlib
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
@@ -16,12 +17,13 @@ import apsw
 import msgspec
 
 from replayhub.catalog.integrity import enable_table_checksums, maintain_table_checksum, read_file_epoch
+from replayhub.catalog.page_checksums import PAGE_BYTES, matches_file_checksum, open_connection
 from replayhub.concurrency import BlockingRunner, Signal, TimedRunner, defer_cancellation
 from replayhub.errors import ConfigurationError, ReplayHubError, StorageFullError, UnavailableError
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 CHECKPOINT_PAGE_COUNT = 1000
 PAGE_CACHE_KIB = 16_384
 
@@ -33,6 +35,14 @@ _DAMAGE_ERRORS = (apsw.CorruptError, apsw.NotADBError)
 
 class DatabaseDamagedError(Exception):
     """The database cannot be repaired row by row. The node must stop, quarantine the file and recover."""
+
+
+@contextlib.contextmanager
+def translate_damage_errors() -> Iterator[None]:
+    try:
+        yield
+    except _DAMAGE_ERRORS as error:
+        raise DatabaseDamagedError(str(error)) from error
 
 
 class Reader:
@@ -101,14 +111,13 @@ class Database(Reader):
         self._damage: str | None = None
         self._is_stopped = False
         self._wal_page_count = 0
-        self._file_epoch = read_file_epoch(path)
-        self._writer = apsw.Connection(str(path))
-        try:
+        with translate_damage_errors(), contextlib.ExitStack() as on_failure:
+            self._file_epoch = read_file_epoch(path)
+            self._writer = on_failure.enter_context(contextlib.closing(open_connection(path)))
+            self._writer.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
             self.commit_count = self._initialize_writer(path)
-        except (*_DAMAGE_ERRORS, DatabaseDamagedError) as error:
-            self._writer.close()
-            raise DatabaseDamagedError(str(error)) from error
-        super().__init__(apsw.Connection(str(path), flags=apsw.SQLITE_OPEN_READONLY), self._stop_as_damaged)
+            super().__init__(open_connection(path, apsw.SQLITE_OPEN_READONLY), self._stop_as_damaged)
+            on_failure.pop_all()
 
     def _initialize_writer(self, path: Path) -> int:
         version = self._writer.pragma("user_version")
@@ -117,13 +126,12 @@ class Database(Reader):
                 f"{path} has format version {version}, but this release reads up to {FORMAT_VERSION}. "
                 "Upgrade replayhub."
             )
-        if self._writer.pragma("application_id") - self._file_epoch not in {0, 1}:
-            raise DatabaseDamagedError("the database file and its write-ahead log are from different times")
+        self._check_files_match()
         self._writer.pragma("journal_mode", "wal")
         self._writer.pragma("synchronous", "full")
         self._writer.pragma("temp_store", "memory")
         self._writer.pragma("cache_size", -PAGE_CACHE_KIB)
-        self._writer.pragma("journal_size_limit", 2 * CHECKPOINT_PAGE_COUNT * 4096)
+        self._writer.pragma("journal_size_limit", 2 * CHECKPOINT_PAGE_COUNT * PAGE_BYTES)
         self._writer.set_wal_hook(self._record_wal_size)  # Replaces automatic checkpoints.
         if version == 0:
             self.create_tables(f"{_SCHEMA}; PRAGMA user_version = {FORMAT_VERSION}")
@@ -131,21 +139,34 @@ class Database(Reader):
         self.protect_table("node_state", "typeof({row}.value) != 'integer'")  # Not the checksums or the commit count.
         return self._writer.execute("SELECT value FROM node_state WHERE key = 'commit_count'").get or 0
 
+    def _check_files_match(self) -> None:
+        epoch = self._writer.pragma("application_id")
+        if epoch - self._file_epoch not in {0, 1, 2}:
+            raise DatabaseDamagedError("the database file and its write-ahead log are from different times")
+        _, frame_count, _ = self._writer.execute("PRAGMA wal_checkpoint(NOOP)").get
+        if frame_count > 0 and epoch != self._file_epoch + 1:
+            # A checkpoint began, and may have been interrupted. The WAL holds every page that it had to write.
+            self._file_epoch = epoch - 2
+        elif not matches_file_checksum(self._writer):
+            raise DatabaseDamagedError("pages of the database file are lost, altered or from different times")
+
     def create_tables(self, schema: str) -> None:
         """Apply an idempotent `schema`. Call it only before `run`."""
-        with self._writer:
+        with translate_damage_errors(), self._writer:
             self._writer.execute(schema)
 
     def protect_table(self, table: str, condition: str = "true") -> None:
         """Verify a small table whose rows no other node can repair. Call it before `run`, and before reading it."""
-        try:
+        with translate_damage_errors():
             if not maintain_table_checksum(self._writer, table, condition):
                 raise DatabaseDamagedError(f"rows of the table {table} are lost or altered")
-        except _DAMAGE_ERRORS as error:
-            raise DatabaseDamagedError(str(error)) from error
 
     def close(self) -> None:
         self._connection.close()
+        with contextlib.suppress(apsw.Error):  # The WAL then stays, and the next start reads it.
+            if not self._damage and not self._writer.in_transaction:
+                self._write_checkpoint()
+                self._writer.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 0)  # Closing now deletes the WAL.
         self._writer.close()
 
     async def write(self, operation: Callable[[Transaction], T]) -> T:
@@ -179,22 +200,24 @@ class Database(Reader):
                 try:
                     await self._commit_batch(batch)
                     if self._wal_page_count >= CHECKPOINT_PAGE_COUNT:
-                        await self._run_checkpoint()
+                        await self.runner(self._write_checkpoint)
                 except apsw.FullError:
                     if self._writer.in_transaction:
                         self._writer.execute("ROLLBACK")
                     self._release_reserve()
                     _fail_writes(batch, StorageFullError("The disk that holds the catalog is full. Free disk space."))
         except _DAMAGE_ERRORS as error:
-            raise DatabaseDamagedError(str(error)) from error
+            self._stop_as_damaged(str(error))
         finally:
             self._is_stopped = True
             _fail_writes(batch + self._queue, UnavailableError("The node is stopping."))
 
-    async def _run_checkpoint(self) -> None:
-        frame_count, copied_count = await self.runner(self._writer.wal_checkpoint)
+    def _write_checkpoint(self) -> None:
+        self._writer.pragma("application_id", self._file_epoch + 2)  # See `read_file_epoch`.
+        frame_count, copied_count = self._writer.wal_checkpoint()
         if copied_count == frame_count >= 0:
-            self._file_epoch = self._writer.pragma("application_id")
+            self._file_epoch += 2
+            self._wal_page_count = 0
 
     async def _commit_batch(self, batch: list[_Write]) -> None:
         completed = []

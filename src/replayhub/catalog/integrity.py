@@ -13,14 +13,18 @@ APPLICATION_ID_OFFSET = 68  # In the header of an SQLite database file.
 def read_file_epoch(path: Path) -> int:
     """Return the durable `application_id` of a database file that is not open, regardless of its WAL.
 
-    The first commit after a checkpoint sets it to the file's value plus one. So the value seen through the WAL equals
-    the file's, or exceeds it by one, unless one of the two files was restored without the other.
+    The first commit after a checkpoint sets it to the file's value plus one, and the last commit before the next one
+    to that value plus two. So the value seen through the WAL exceeds the file's by 0 to 2, unless one of the two files
+    was restored without the other, or damage made SQLite drop the end of a WAL that the file already contains.
     """
     if not path.exists():
         return 0
     with path.open("rb") as file:
         os.fsync(file.fileno())  # A killed checkpoint may have left the header unsynced.
-        return int.from_bytes(os.pread(file.fileno(), 4, APPLICATION_ID_OFFSET))
+        try:
+            return int.from_bytes(os.pread(file.fileno(), 4, APPLICATION_ID_OFFSET))
+        except OSError as error:
+            raise apsw.CorruptError(f"the header of {path} is unreadable: {error.strerror}") from error
 
 
 def enable_table_checksums(connection: apsw.Connection) -> None:

@@ -38,7 +38,7 @@ def split_position(position: int) -> tuple[int, int]:
     return divmod(position, 1 << SEQUENCE_BITS)
 
 
-def _compute_checksum(position: int, body: bytes) -> int:
+def compute_checksum(position: int, body: bytes) -> int:
     return zlib.crc32(body, position % 0xFFFFFFFB)
 
 
@@ -55,7 +55,7 @@ def read_bodies(reader: Reader, positions: Collection[int]) -> Bodies:
     else:
         rows = reader.query(f"{select} JOIN json_each(?) ON position = value", encode_list(positions))
     bodies: Bodies = {
-        position: body for position, checksum, body in rows if checksum == _compute_checksum(position, body)
+        position: body for position, checksum, body in rows if checksum == compute_checksum(position, body)
     }
     if len(bodies) < len(positions):
         absent = [position for position in positions if position not in bodies]
@@ -68,7 +68,7 @@ def read_bodies(reader: Reader, positions: Collection[int]) -> Bodies:
 def write_bodies(transaction: Transaction, bodies: Mapping[int, bytes]) -> None:
     transaction.execute_many(
         "INSERT OR REPLACE INTO records VALUES (?, ?, ?)",
-        [(position, _compute_checksum(position, body), body) for position, body in bodies.items()],
+        [(position, compute_checksum(position, body), body) for position, body in bodies.items()],
     )
 
 

@@ -25,6 +25,7 @@ from replayhub.catalog.settings import HubMember, Settings
 from replayhub.concurrency import repeat_forever, run_in_thread
 from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
 from replayhub.deployment import renewal
+from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, NodeIdentity, SiteConfig
 from replayhub.deployment.hub_client import HubDialer, create_hub_client
 from replayhub.deployment.known_hubs import record_next_change
@@ -198,6 +199,7 @@ class _NodeProcess:
         durable_volume = DiskVolume(data.path / "segments", is_durable=True)
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
+        migrate_catalog(data.database_path)
         database = Database(data.database_path, run_in_thread, data.record_commit, data.release_reserve)
         with contextlib.closing(database):
             yield Environment(

@@ -1,0 +1,194 @@
+"""An SQLite VFS that verifies every page before SQLite sees it, and raises `apsw.CorruptError` for a damaged one.
+
+While a file is open, the checksums of its pages are in memory, so a read returns what was last written or fails.
+Between processes:
+
+- Each page of the database file ends with a CRC-32 of its index and content, so a misplaced or zeroed page fails too.
+  No header field turns the check off.
+- The first page also holds the *file checksum*, a CRC-32 of the other pages' checksums. It reveals an outdated page.
+- The write-ahead log (WAL) keeps SQLite's format, whose checksums SQLite verifies when it opens the log.
+
+SQLite's own `cksumvfs` detects only altered pages of the database file (journal/page-checksums.md).
+"""
+
+# ruff: noqa: N802 - SQLite names the methods of a VFS.
+
+import contextlib
+import errno
+import io
+import os
+import weakref
+import zlib
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, NoReturn
+
+import apsw
+
+VFS_NAME = "replayhub"
+PAGE_BYTES = 4096
+CHECKSUM_BYTES = 4
+TRAILER_BYTES = 2 * CHECKSUM_BYTES  # The file checksum, then the page's own.
+DATABASE_HEADER_BYTES = 100
+WAL_HEADER_BYTES = 32
+FRAME_HEADER_BYTES = 24
+FRAME_BYTES = FRAME_HEADER_BYTES + PAGE_BYTES
+
+
+@dataclass
+class _Checksums:
+    """The expected content of one open file. All of this process's connections to it share this object."""
+
+    database_pages: bytearray = field(default_factory=bytearray)  # CHECKSUM_BYTES for each page.
+    wal_pages: dict[int, int] = field(default_factory=dict)  # By offset.
+    matched_file_checksum: bool = True
+
+    def compute_file_checksum(self) -> bytes:
+        return zlib.crc32(self.database_pages[CHECKSUM_BYTES:]).to_bytes(CHECKSUM_BYTES)
+
+
+_checksums_by_path = weakref.WeakValueDictionary[str, _Checksums]()
+
+
+def open_connection(path: Path, flags: int = apsw.SQLITE_OPEN_READWRITE | apsw.SQLITE_OPEN_CREATE) -> apsw.Connection:
+    """Open a catalog. A writable connection without this VFS damages it, because even closing can write pages."""
+    connection = apsw.Connection(str(path), flags=flags, vfs=VFS_NAME)
+    connection.reserve_bytes("main", TRAILER_BYTES)
+    return connection
+
+
+def matches_file_checksum(connection: apsw.Connection) -> bool:
+    """Return whether the database file, when it was opened, held exactly the pages of one completed checkpoint."""
+    return _checksums_by_path[connection.filename].matched_file_checksum
+
+
+def _compute_page_checksum(page: bytes, offset: int) -> bytes:
+    return zlib.crc32(page[:-CHECKSUM_BYTES], offset // PAGE_BYTES).to_bytes(CHECKSUM_BYTES)
+
+
+def _get_checksum_slice(offset: int) -> slice:
+    start = offset // PAGE_BYTES * CHECKSUM_BYTES
+    return slice(start, start + CHECKSUM_BYTES)
+
+
+def _is_wal_page(offset: int) -> bool:
+    return offset % FRAME_BYTES == WAL_HEADER_BYTES + FRAME_HEADER_BYTES
+
+
+class _File(apsw.VFSFile):
+    """Inherits locking and shared memory. Its I/O uses `os`, which releases the GIL and reports the error number."""
+
+    def __init__(self, name: apsw.URIFilename | str, flags: list[int]) -> None:
+        super().__init__("unix", name, flags)
+        path = name if isinstance(name, str) else name.filename()
+        self._file = io.FileIO(path, "r" if flags[0] & apsw.SQLITE_OPEN_READONLY else "r+")
+        self._is_name_synced = False
+        self._checksums = _checksums_by_path[path] = _checksums_by_path.get(path) or self._load_checksums()
+
+    def _load_checksums(self) -> _Checksums:
+        return _Checksums()
+
+    def _raise_damage(self, offset: int, problem: str = "fails its checksum") -> NoReturn:
+        raise apsw.CorruptError(f"the page at offset {offset} of {self._file.name} {problem}")
+
+    def _read_bytes(self, amount: int, offset: int) -> bytes:
+        try:
+            return os.pread(self._file.fileno(), amount, offset)
+        except OSError as error:  # A bad sector, or a block that fails the checksum of ZFS or Btrfs.
+            self._raise_damage(offset, f"is unreadable: {error.strerror}")
+
+    def _write_bytes(self, data: bytes, offset: int) -> None:
+        try:
+            while data:
+                written_bytes = os.pwrite(self._file.fileno(), data, offset)
+                data, offset = data[written_bytes:], offset + written_bytes
+        except OSError as error:
+            error_type = apsw.FullError if error.errno in {errno.ENOSPC, errno.EDQUOT} else apsw.IOError
+            raise error_type(f"Writing {self._file.name} failed: {error.strerror}.") from error
+
+    def xSync(self, flags: int) -> None:
+        try:
+            os.fdatasync(self._file.fileno())
+        except OSError as error:  # Never FullError: the state of the file is unknown now.
+            raise apsw.IOError(f"Syncing {self._file.name} failed: {error.strerror}.") from error
+        if not self._is_name_synced:
+            super().xSync(flags)  # It also syncs the directory of a new WAL.
+            self._is_name_synced = True
+
+    def xDeviceCharacteristics(self) -> int:
+        return apsw.SQLITE_IOCAP_POWERSAFE_OVERWRITE  # The default without SUBPAGE_READ, so pages are read whole.
+
+    def xClose(self) -> None:
+        self._checksums = _Checksums()  # A traceback may keep this object, but must not keep the shared checksums.
+        with contextlib.closing(self._file):
+            super().xClose()
+
+
+class _DatabaseFile(_File):
+    def _load_checksums(self) -> _Checksums:
+        checksums = _Checksums()
+        for offset in range(PAGE_BYTES - CHECKSUM_BYTES, self.xFileSize(), PAGE_BYTES):
+            checksums.database_pages += self._read_bytes(CHECKSUM_BYTES, offset)
+        if stored := self._read_bytes(CHECKSUM_BYTES, PAGE_BYTES - TRAILER_BYTES):
+            checksums.matched_file_checksum = stored == checksums.compute_file_checksum()
+        return checksums
+
+    def xRead(self, amount: int, offset: int) -> bytes:
+        data = self._read_bytes(amount, offset)
+        # SQLite takes only hints from the bare header, and then reads the whole first page. After a power loss that
+        # page may be torn here and intact in the WAL.
+        if offset + amount > DATABASE_HEADER_BYTES:
+            expected = self._checksums.database_pages[_get_checksum_slice(offset)]
+            if not expected == data[-CHECKSUM_BYTES:] == _compute_page_checksum(data, offset):
+                self._raise_damage(offset)
+        return data
+
+    def xWrite(self, data: Any, offset: int) -> None:
+        checksum, checksum_slice = _compute_page_checksum(data, offset), _get_checksum_slice(offset)
+        self._write_bytes(bytes(data[:-CHECKSUM_BYTES]) + checksum, offset)
+        self._replace_checksums(checksum_slice, checksum)
+
+    def xTruncate(self, newsize: int) -> None:
+        super().xTruncate(newsize)
+        self._replace_checksums(slice(_get_checksum_slice(newsize).start, None), b"")
+
+    def _replace_checksums(self, checksum_slice: slice, replacement: bytes) -> None:
+        checksums = self._checksums.database_pages
+        checksums.extend(bytes(max(0, checksum_slice.start - len(checksums))))  # A hole in the file reads as zeros.
+        checksums[checksum_slice] = replacement
+
+    def xSync(self, flags: int) -> None:
+        if self._checksums.database_pages:
+            trailer = self._checksums.compute_file_checksum() + bytes(CHECKSUM_BYTES)
+            self.xWrite(self.xRead(PAGE_BYTES, 0)[:-TRAILER_BYTES] + trailer, 0)
+        super().xSync(flags)
+
+
+class _WalFile(_File):
+    def xRead(self, amount: int, offset: int) -> bytes:
+        data, checksums = self._read_bytes(amount, offset), self._checksums.wal_pages
+        if len(data) == FRAME_BYTES:  # SQLite uses a frame of an earlier process only if its own checksum matches.
+            checksum = zlib.crc32(data[FRAME_HEADER_BYTES:])
+            if checksums.setdefault(offset + FRAME_HEADER_BYTES, checksum) != checksum:
+                self._raise_damage(offset + FRAME_HEADER_BYTES)
+        elif _is_wal_page(offset) and checksums.get(offset) != zlib.crc32(data):
+            self._raise_damage(offset)
+        return data
+
+    def xWrite(self, data: Any, offset: int) -> None:
+        self._checksums.wal_pages.pop(offset, None)
+        self._write_bytes(bytes(data), offset)
+        if _is_wal_page(offset):
+            self._checksums.wal_pages[offset] = zlib.crc32(data)
+
+
+class _ChecksumVfs(apsw.VFS):
+    def xOpen(self, name: apsw.URIFilename | str | None, flags: list[int]) -> apsw.VFSFile:
+        if name and flags[0] & apsw.SQLITE_OPEN_MAIN_DB:
+            return _DatabaseFile(name, flags)
+        if name and flags[0] & apsw.SQLITE_OPEN_WAL:
+            return _WalFile(name, flags)
+        return apsw.VFSFile("unix", name, flags)
+
+
+_VFS = _ChecksumVfs(VFS_NAME, "unix")  # It stays registered while this reference exists.
