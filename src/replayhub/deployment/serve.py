@@ -32,6 +32,7 @@ from replayhub.deployment.known_hubs import record_next_change
 from replayhub.deployment.malloc import configure_malloc
 from replayhub.errors import ConfigurationError, InvalidRequestError
 from replayhub.hub.hub import Hub, HubOptions
+from replayhub.monitoring.loop_lag import measure_loop_lag
 from replayhub.monitoring.metrics import NodeMetrics
 from replayhub.names import parse_address
 from replayhub.node.environment import Environment
@@ -169,7 +170,8 @@ class _NodeProcess:
             try:
                 with self._open_environment() as environment:
                     node = await create_node(environment)
-                    application = Application(node, NodeMetrics(node, self._directory.metrics_token_path))
+                    metrics = NodeMetrics(node, self._directory.metrics_token_path)
+                    application = Application(node, metrics)
                     renewer = renewal.CredentialRenewer(node, self._directory, self._dialer, endpoint)
                     async with node.run(), endpoint.serve(application, thread_count):
                         logger.info("%s is listening on %s.", node.name, listen)
@@ -177,6 +179,7 @@ class _NodeProcess:
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         node.start_task(repeat_forever(renewer.check_credentials, renewal.CHECK_INTERVAL_SECONDS))
                         node.start_task(unmap_free_blocks())
+                        node.start_task(measure_loop_lag(metrics.loop_lag))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await self._wait_for_stop_or_deletion(stop_requested)
             except* DatabaseDamagedError as group:

@@ -8,6 +8,7 @@ from pathlib import Path
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector, generate_latest
 
 from replayhub.config_files import read_text
+from replayhub.monitoring.loop_lag import LAG_BUCKETS
 from replayhub.monitoring.status_metrics import DESCRIPTIONS, Sample, generate_samples
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.exchange import Exchange
@@ -36,6 +37,12 @@ class NodeMetrics:
             "Duration of successful transfers. An upload ends as saved at a hub, and as queued at a site.",
             ["route"],
             buckets=DURATION_BUCKETS,
+            registry=registry,
+        )
+        self.loop_lag = Histogram(
+            f"{PREFIX}event_loop_lag_seconds",
+            "Delay of a timer on the event loop.",
+            buckets=LAG_BUCKETS,
             registry=registry,
         )
 
