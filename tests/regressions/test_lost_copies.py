@@ -70,7 +70,7 @@ def test_concurrent_evictions_leave_two_copies(seed):
             await asyncio.sleep(delay_seconds)
             stale_holder_names = [other.name for other in world.hubs if other is not hub]
             replicas = hub.node.replicas.index.get_replicas([segment_id])
-            await hub.node.repairer._evict_surplus(stale_holder_names, replicas)
+            await hub.node.evictor.evict_surplus(stale_holder_names, replicas)
 
         for index, segment_id in enumerate(await world.save_segments(10)):
             upload = msgspec.structs.replace(world.create_upload(index), is_replica=True)

@@ -18,12 +18,15 @@ from replayhub.hub.authentication import Authenticator
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
+from replayhub.hub.census import CENSUS_INTERVAL_SECONDS, Census
 from replayhub.hub.download_rate import DownloadRateController
+from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.repair import Repairer
-from replayhub.hub.replica_index import UNCHECKED_PARTNER, ReplicaState
+from replayhub.hub.replica_index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.restoration import Restorer
 from replayhub.hub.schema_requests import SchemaRequests
 from replayhub.hub.scrub import Scrubber
 from replayhub.hub.site_reports import SiteReports
@@ -31,6 +34,7 @@ from replayhub.hub.survey import Surveyor
 from replayhub.hub.sync import HubSync
 from replayhub.hub.topology import Topology
 from replayhub.hub.upload import UploadReceiver
+from replayhub.hub.upload_completion import UploadCompleter
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
@@ -77,7 +81,11 @@ class Hub(Node):
         self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
-        self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.author, self.moves)
+        self.evictor = Evictor(self.replicas, self.surveyor)
+        self.upload_completer = UploadCompleter(self.replicas, self.surveyor, self.author)
+        self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.evictor, self.upload_completer)
+        self.restorer = Restorer(self, self.replicas, self.surveyor, self.moves)
+        self.census = Census(self.catalog, self.links, self.replicas.index, self.surveyor, self.get_hub_state)
         self.scrubber = Scrubber(
             environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
         )
@@ -112,6 +120,7 @@ class Hub(Node):
             replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
             replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
+            replication.ListUnavailableSegments: Route(SITES + OPERATORS, self.surveyor.handle_list_unavailable),
             replication.ReportCorruption: Route(HUBS + SITES, self.handle_corruption_report),
             replication.RegisterSite: Route(SITES, self.reports.handle_register),
             replication.StoreSiteReport: Route(SITES, self.reports.handle_store),
@@ -147,7 +156,10 @@ class Hub(Node):
             repeat_forever(self.replicas.delete_pruned),
             repeat_forever(self.scrubber.advance_pass),
             repeat_forever(self.repairer.check_held_replicas),
-            repeat_forever(self.repairer.acquire_missing_replicas),
+            repeat_forever(self.restorer.acquire_missing_replicas),
+            repeat_forever(self.upload_completer.complete_next_batch),
+            repeat_forever(self.census.check_segments, CENSUS_INTERVAL_SECONDS),
+            *(repeat_forever(self.evictor.evict_next_batch) for _ in range(EVICTION_CONCURRENCY)),
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
             repeat_forever(self.membership.advance_departures, membership.DRAIN_CHECK_INTERVAL_SECONDS),
             repeat_forever(self.retention.enforce_cap, retention.CHECK_INTERVAL_SECONDS),
@@ -175,6 +187,8 @@ class Hub(Node):
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),
             is_drained=self.membership.is_drained(),
+            unavailable_count=self.replicas.index.count_missing(UNAVAILABLE, LOST),
+            lost_count=self.replicas.index.count_missing(LOST),
         )
 
     def get_cache_capacity(self) -> int:
@@ -236,7 +250,10 @@ class Hub(Node):
                 group.replica_count
                 for group in held
                 if group.partner != UNCHECKED_PARTNER and (group.partner, group.partner_generation) not in peer_disks
-            ),
+            )
+            + self.replicas.index.count_missing(NO_PARTNER, UNAVAILABLE),
+            lost_count=self.replicas.index.count_missing(LOST),
+            lost_ids=self.replicas.index.list_lost_ids(status.MAX_NAMED_LOST_COUNT),
             repair_backlog_count=sum(group.replica_count for group in groups if group.is_due),
             pending_record_count=count_missing(heads, self.catalog.pending_heads),
             sync_lag={link.name: count_missing(link.heads, heads) for link in self.links if link.heads is not None},

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
 from replayhub.concurrency import Signal, get_time
+from replayhub.node.placement import COPY_COUNT
 from replayhub.transport.messages.base import Upload
 
 FIRST_CHECK_DELAY_SECONDS = 0.5
@@ -15,14 +16,24 @@ RETRIES_PER_SECOND = 100.0
 FIRST_RETRIES_PER_SECOND = 1000.0
 BATCHING_DELAY_SECONDS = 0.1
 HASH_BATCH_BYTES = 512 * 1024 * 1024
-UNCHECKED_PARTNER = "?"  # The partner of a new replica until its first check. It is not a valid hub name.
+PRIORITY_STEP_SECONDS = 1e8  # Each missing copy makes a row due this much earlier, ahead of any backlog.
 
-_SCHEMA = """
+# The values of `partner` that are not hub names.
+NO_PARTNER = ""  # No other replica is known.
+UNCHECKED_PARTNER = "?"  # A new replica until its first check, or a missing one that another hub holds.
+UNAVAILABLE = "-"  # A missing replica of which no hub that answered has a copy, even in its cache.
+LOST = "!"  # The same, and every member answered.
+
+_IS_UNAVAILABLE = f"state = 1 AND partner IN ('{UNAVAILABLE}', '{LOST}')"
+_IS_LOST = f"state = 1 AND partner = '{LOST}'"
+_SCHEMA = f"""
 CREATE TABLE IF NOT EXISTS replicas (
     id BLOB PRIMARY KEY, size INTEGER NOT NULL, site TEXT NOT NULL, agent TEXT NOT NULL, state INTEGER NOT NULL,
     due REAL, attempt_count INTEGER NOT NULL DEFAULT 0,
     partner TEXT NOT NULL DEFAULT '', partner_generation INTEGER NOT NULL DEFAULT 0) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS due_replicas ON replicas (state, due) WHERE due IS NOT NULL;
+CREATE INDEX IF NOT EXISTS unavailable_replicas ON replicas (id) WHERE {_IS_UNAVAILABLE};
+CREATE INDEX IF NOT EXISTS lost_replicas ON replicas (id) WHERE {_IS_LOST};
 CREATE TABLE IF NOT EXISTS replica_totals (
     state INTEGER, is_due INTEGER, partner TEXT, partner_generation INTEGER, count INTEGER, bytes INTEGER,
     PRIMARY KEY (state, is_due, partner, partner_generation)) WITHOUT ROWID;
@@ -54,7 +65,7 @@ class Replica(NamedTuple):
     state: ReplicaState
     due: float | None  # None once both homes are known to hold the segment.
     attempt_count: int
-    partner: str  # Another hub that was seen to hold it, "" if none was, or UNCHECKED_PARTNER.
+    partner: str  # Another hub that was seen to hold it, or one of the constants above.
     partner_generation: int
 
     def get_upload(self) -> Upload:
@@ -95,13 +106,18 @@ class ReplicaIndex:
     def _get_now(self) -> float:
         return get_time() + self._clock_offset
 
+    def _get_priority_due(self, copy_count: int) -> float:
+        """Return a due time that has passed, and that sorts the segments with the fewest copies first."""
+        return self._get_now() - max(0, COPY_COUNT - copy_count) * PRIORITY_STEP_SECONDS
+
     def _get_due(self, aggregate: str, state: ReplicaState) -> float | None:
         sql = f"SELECT {aggregate}(due) FROM replicas WHERE state = ? AND due IS NOT NULL"
         due: float | None = self._database.query(sql, state)[0][0]
         return due
 
-    def _select_rows(self, condition: str, *parameters: Any) -> list[Replica]:
-        rows = self._database.query(f"SELECT * FROM replicas WHERE {condition}", *parameters)
+    def _select_rows(self, condition: str, *parameters: Any, index_name: str | None = None) -> list[Replica]:
+        table = f"replicas INDEXED BY {index_name}" if index_name else "replicas"
+        rows = self._database.query(f"SELECT * FROM {table} WHERE {condition}", *parameters)
         return [Replica(digest.hex(), *columns) for digest, *columns in rows]
 
     def get_replicas(self, segment_ids: Iterable[str]) -> list[Replica]:
@@ -118,6 +134,21 @@ class ReplicaIndex:
 
     def list_page(self, after_id: str, limit: int) -> list[Replica]:
         return self._select_rows("id > unhex(?) ORDER BY id LIMIT ?", after_id, limit)
+
+    def list_unavailable(self, after_id: str, limit: int) -> list[Replica]:
+        """Return a page of the missing replicas that have no source, lost ones included."""
+        condition = f"{_IS_UNAVAILABLE} AND id > unhex(?) ORDER BY id LIMIT ?"
+        return self._select_rows(condition, after_id, limit, index_name="unavailable_replicas")
+
+    def list_lost_ids(self, limit: int) -> list[str]:
+        return [
+            row.id for row in self._select_rows(f"{_IS_LOST} ORDER BY id LIMIT ?", limit, index_name="lost_replicas")
+        ]
+
+    def count_missing(self, *partners: str) -> int:
+        """Return the number of missing replicas whose `partner` is one of `partners`."""
+        sql = "SELECT total(count) FROM replica_totals WHERE state = ? AND partner IN (SELECT value FROM json_each(?))"
+        return int(self._database.query(sql, ReplicaState.MISSING, encode_list(partners))[0][0])
 
     def list_groups(self) -> list[ReplicaGroup]:
         return [ReplicaGroup(*row) for row in self._database.query("SELECT * FROM replica_totals WHERE count > 0")]
@@ -153,24 +184,38 @@ class ReplicaIndex:
 
     async def insert_held(self, uploads: Iterable[Upload]) -> None:
         due = self._get_now() + FIRST_CHECK_DELAY_SECONDS
-        update = "UPDATE SET state = excluded.state, size = excluded.size, due = excluded.due, attempt_count = 0"
-        await self._insert_rows(uploads, ReplicaState.HELD, due, on_conflict=update)
+        update = (
+            "UPDATE SET state = excluded.state, size = excluded.size, due = excluded.due, attempt_count = 0, "
+            f"partner = iif({_IS_UNAVAILABLE}, '{NO_PARTNER}', partner)"
+        )
+        await self._insert_rows(uploads, ReplicaState.HELD, due, UNCHECKED_PARTNER, on_conflict=update)
 
-    async def insert_missing(self, uploads: Iterable[Upload]) -> None:
-        await self._insert_rows(uploads, ReplicaState.MISSING, self._get_now(), on_conflict="NOTHING")
+    async def insert_missing(self, uploads: Iterable[Upload], copy_count: int = COPY_COUNT) -> None:
+        """Queue the acquisition of segments that have `copy_count` replicas. A shortfall also promotes a queued row."""
+        promotion = "UPDATE SET due = excluded.due WHERE state = excluded.state AND due > excluded.due"
+        await self._insert_rows(
+            uploads,
+            ReplicaState.MISSING,
+            self._get_priority_due(copy_count),
+            UNCHECKED_PARTNER if copy_count else NO_PARTNER,
+            on_conflict=promotion if copy_count < COPY_COUNT else "NOTHING",
+        )
 
-    async def _insert_rows(self, uploads: Iterable[Upload], state: ReplicaState, due: float, on_conflict: str) -> None:
+    async def _insert_rows(
+        self, uploads: Iterable[Upload], state: ReplicaState, due: float, partner: str, on_conflict: str
+    ) -> None:
         await self._write_rows(
             "INSERT INTO replicas (id, size, site, agent, state, due, partner) VALUES (unhex(?), ?, ?, ?, ?, ?, ?) "
             f"ON CONFLICT DO {on_conflict}",
-            [(upload.id, upload.size, upload.site, upload.agent, state, due, UNCHECKED_PARTNER) for upload in uploads],
+            [(upload.id, upload.size, upload.site, upload.agent, state, due, partner) for upload in uploads],
             due_states=[state],
         )
 
     async def set_state(self, segment_ids: Iterable[str], state: ReplicaState) -> None:
+        due = self._get_priority_due(COPY_COUNT - (state == ReplicaState.MISSING))
         await self._write_rows(
             "UPDATE replicas SET state = ?, due = ?, attempt_count = 0, partner = '' WHERE id = unhex(?)",
-            [(state, self._get_now(), segment_id) for segment_id in segment_ids],
+            [(state, due, segment_id) for segment_id in segment_ids],
         )
 
     def mark_pruned(self, transaction: Transaction, segment_ids: list[str]) -> None:
@@ -178,9 +223,12 @@ class ReplicaIndex:
         transaction.execute(sql, ReplicaState.PRUNED, encode_list(segment_ids))
         transaction.on_commit(self._scheduled[ReplicaState.PRUNED].notify)
 
-    async def schedule_checks(self, segment_ids: Iterable[str]) -> None:
-        rows = [(self._get_now(), segment_id) for segment_id in segment_ids]
-        await self._write_rows("UPDATE replicas SET due = ?, attempt_count = 0 WHERE id = unhex(?)", rows)
+    async def schedule_checks(self, segment_ids: Iterable[str], copy_count: int = COPY_COUNT) -> None:
+        """Make rows due without lowering their priority. `due` always changes, which `record_attempts` detects."""
+        rows = [(self._get_priority_due(copy_count), segment_id) for segment_id in segment_ids]
+        await self._write_rows(
+            "UPDATE replicas SET due = min(?1, ifnull(due - 0.001, ?1)), attempt_count = 0 WHERE id = unhex(?2)", rows
+        )
 
     async def record_attempts(self, settled: Iterable[Replica], unsettled: Iterable[Replica]) -> None:
         """Store each replica's partner, and retry the unsettled ones later. A row that was rescheduled stays due."""

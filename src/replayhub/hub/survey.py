@@ -1,18 +1,19 @@
 """Asks other hubs about their copies, and answers their questions."""
 
-from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from replayhub.concurrency import gather_all
 from replayhub.hub.moves import MoveQueue
-from replayhub.hub.replica_index import ReplicaState
+from replayhub.hub.replica_index import LOST, UNAVAILABLE, Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
 from replayhub.transport.messages.admin import CheckPage, CountCopies
-from replayhub.transport.messages.base import Empty
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Empty
 from replayhub.transport.messages.replication import (
     AcquireReplicas,
     Holdings,
+    ListUnavailableSegments,
     ReadSmallReplicas,
     ReportSettled,
     SurveyReplicas,
@@ -22,13 +23,42 @@ from replayhub.transport.messages.status import ListSegments
 from replayhub.transport.messages.sync import HubState
 from replayhub.transport.service import Principal
 
+SURVEY_BATCH_SIZE = 512
+FAILED_ATTEMPT_COUNT = 2  # One failure is often a busy source, and no reason to copy to another hub.
 SURVEY_TIMEOUT_SECONDS = 5.0
 VOUCH_TIMEOUT_SECONDS = 30.0
 
 
-class Survey(NamedTuple):
-    states: dict[str, HubState]  # Of the hubs that answered, this one included.
-    holders: dict[str, set[str]]  # Hub names by segment ID.
+class Survey:
+    """The answers about some segments, by hub name. This hub's own answer is among them."""
+
+    def __init__(self, segment_ids: list[str], answers: Mapping[str, Holdings], peer_names: Iterable[str]) -> None:
+        self.states = {name: answer.hub for name, answer in answers.items()}
+        # A hub that is not ready may have files for which it has no rows yet.
+        self.is_complete = answers.keys() >= set(peer_names) and all(hub.is_ready for hub in self.states.values())
+        self.holders = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.held_ids)
+        self.retiring = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.retiring_ids)
+        self._caching = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.cached_ids)
+        self._failing = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.failed_ids)
+        self._answers = answers
+
+    def count_replicas(self, segment_id: str) -> int:
+        return len(self.holders[segment_id]) + len(self.retiring[segment_id])
+
+    def has_source(self, segment_id: str) -> bool:
+        return bool(self.count_replicas(segment_id) or self._caching[segment_id])
+
+    def find_accepting(self, replica: Replica) -> set[str]:
+        """Return the hubs that have space for `replica`, and are not failing to obtain it."""
+        names = {
+            name for name, item in self._answers.items() if item.hub.is_accepting and item.spare_bytes >= replica.size
+        }
+        return names - self._failing[replica.id]
+
+    def are_connected(self, first_name: str, second_name: str) -> bool:
+        """Return whether each of two hubs that answered can dial the other."""
+        first, second = self._answers[first_name], self._answers[second_name]
+        return first_name not in second.unreachable_hubs and second_name not in first.unreachable_hubs
 
 
 class Surveyor:
@@ -42,9 +72,32 @@ class Surveyor:
     async def survey_hubs(self, segment_ids: list[str], *, should_recheck: bool = False) -> Survey:
         request = SurveyReplicas(segment_ids, should_recheck)
         responses = await call_each(self._node.links.list_reachable(), request, SURVEY_TIMEOUT_SECONDS)
-        responses[self._node.name] = Holdings(self._get_state(), self._replicas.list_held(segment_ids))
-        states = {name: holdings.hub for name, holdings in responses.items()}
-        return Survey(states, _group_by_segment(segment_ids, list(responses.values())))
+        responses[self._node.name] = self._describe_holdings(segment_ids)
+        return Survey(segment_ids, responses, (link.name for link in self._node.links))
+
+    def _describe_holdings(self, segment_ids: list[str]) -> Holdings:
+        held_ids = self._replicas.list_held(segment_ids)
+        others = self._index.get_replicas(sorted(set(segment_ids).difference(held_ids)))
+        missing = [replica for replica in others if replica.state == ReplicaState.MISSING]
+        retiring = [replica for replica in others if replica.state == ReplicaState.HELD]
+        return Holdings(
+            self._get_state(),
+            held_ids,
+            retiring_ids=[replica.id for replica in retiring if self._replicas.has_file(replica)],
+            cached_ids=[segment_id for segment_id in segment_ids if segment_id in self._node.cache],
+            failed_ids=[replica.id for replica in missing if _is_failing(replica)],
+            spare_bytes=self._replicas.get_spare_bytes(),
+            unreachable_hubs=[link.name for link in self._node.links if not link.is_up],
+        )
+
+    async def request_acquisitions(self, requests: Iterable[tuple[str, AcquireReplicas]]) -> None:
+        """Send each request to the named hub. A failure is ignored, because the next check repeats the request."""
+
+        async def send_request(hub_name: str, request: AcquireReplicas) -> None:
+            links = [link for link in self._node.links if link.name == hub_name]
+            await call_each(links, request, SURVEY_TIMEOUT_SECONDS)
+
+        await gather_all(*(send_request(*item) for item in requests))
 
     async def collect_vouches(
         self, hub_names: Sequence[str], segment_ids: list[str], nonce: int = 0
@@ -54,15 +107,18 @@ class Surveyor:
         responses = await call_each(sessions, VouchForReplicas(segment_ids, nonce), VOUCH_TIMEOUT_SECONDS)
         # R12: the vouch of a hub that has restarted since it was asked may describe a disk that it no longer has.
         current = [responses.get(link.name) for link, session in sessions.items() if link.session == session]
-        return _group_by_segment(
-            segment_ids, [holdings for holdings in current if holdings and holdings.nonce == nonce]
-        )
+        vouches = [holdings for holdings in current if holdings and holdings.nonce == nonce]
+        return _group_by_segment(segment_ids, vouches, lambda answer: answer.held_ids)
 
     async def handle_survey(self, _principal: Principal, request: SurveyReplicas) -> Holdings:
-        held_ids = self._replicas.list_held(request.ids)
+        holdings = self._describe_holdings(request.ids)
         if request.should_recheck:
-            await self._index.schedule_checks(held_ids)
-        return Holdings(self._get_state(), held_ids)
+            await self._index.schedule_checks(holdings.held_ids)
+        return holdings
+
+    async def handle_list_unavailable(self, _principal: Principal, request: ListUnavailableSegments) -> dict[str, bool]:
+        replicas = self._index.list_unavailable(request.after_id or "", MAX_BATCH_ID_COUNT)
+        return {replica.id: replica.partner == LOST for replica in replicas}
 
     async def handle_vouch(self, principal: Principal, request: VouchForReplicas) -> Holdings:
         # The requester is about to evict, so this hub must not go on counting it as a partner.
@@ -72,12 +128,16 @@ class Surveyor:
 
     async def handle_acquire(self, _principal: Principal, request: AcquireReplicas) -> Empty:
         if self._replicas.is_active:
-            await self._index.insert_missing(request.segments)
+            await self._index.insert_missing(request.segments, request.copy_count)
             self._moves.enqueue_moves(request.deferrable)
             # The requester saw no copy here, so a row that claims one may have lost its file.
             replicas = self._index.get_replicas(upload.id for upload in request.segments + request.deferrable)
             held = [replica for replica in replicas if replica.state == ReplicaState.HELD]
             await self._index.schedule_checks(replica.id for replica in held if not self._replicas.has_file(replica))
+            # The requester knows of a source.
+            await self._index.schedule_checks(
+                (item.id for item in replicas if item.partner in (UNAVAILABLE, LOST)), request.copy_count
+            )
         return Empty()
 
     async def handle_read_small(self, _principal: Principal, request: ReadSmallReplicas) -> dict[str, bytes]:
@@ -104,9 +164,17 @@ class Surveyor:
         return CheckPage(len(page.segments), len(faulty_ids), page.next_page_token, faulty_ids)
 
 
-def _group_by_segment(segment_ids: list[str], responses: list[Holdings]) -> dict[str, set[str]]:
-    holders: dict[str, set[str]] = {segment_id: set() for segment_id in segment_ids}
-    for holdings in responses:
-        for segment_id in holdings.held_ids:
-            holders[segment_id].add(holdings.hub.name)
-    return holders
+def _is_failing(missing: Replica) -> bool:
+    """Return whether this hub has repeatedly failed to obtain a replica, although there was a source."""
+    return missing.attempt_count >= FAILED_ATTEMPT_COUNT and missing.partner not in (UNAVAILABLE, LOST)
+
+
+def _group_by_segment(
+    segment_ids: list[str], answers: Iterable[Holdings], select_ids: Callable[[Holdings], list[str]]
+) -> dict[str, set[str]]:
+    """Return, for each of `segment_ids`, the names of the hubs that have it among their `select_ids`."""
+    hub_names: dict[str, set[str]] = {segment_id: set() for segment_id in segment_ids}
+    for answer in answers:
+        for segment_id in select_ids(answer):
+            hub_names[segment_id].add(answer.hub.name)
+    return hub_names

@@ -63,15 +63,16 @@ class Topology:
         own_name, placement = self._node.name, Placement(view.weights)
         is_same_disk = self._swept_view and self._swept_view.generations[own_name] == view.generations[own_name]
 
+        def has_partner(replica: Replica) -> bool:
+            is_present = replica.partner in view.weights or replica.partner in self._availability
+            return is_present and view.generations.get(replica.partner) == replica.partner_generation
+
         def is_unaffected(replica: Replica) -> bool:
-            return bool(
-                is_same_disk
-                and view.generations.get(replica.partner) == replica.partner_generation
-                and {own_name, replica.partner} == set(placement.select_homes(replica.id))
-            )
+            return bool(is_same_disk) and {own_name, replica.partner} == set(placement.select_homes(replica.id))
 
         after_id = ""
         while page := self._index.list_page(after_id, SWEEP_PAGE_SIZE):
-            await self._index.schedule_checks(replica.id for replica in page if not is_unaffected(replica))
+            await self._index.schedule_checks((item.id for item in page if not has_partner(item)), copy_count=1)
+            await self._index.schedule_checks(item.id for item in page if has_partner(item) and not is_unaffected(item))
             after_id = page[-1].id
             await asyncio.sleep(0)

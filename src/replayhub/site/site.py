@@ -20,6 +20,7 @@ from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
 from replayhub.site.discards import Discarder
 from replayhub.site.egress import Egress
+from replayhub.site.lost_segments import LostSegments
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.needs import AgentNeeds
 from replayhub.site.outbox import Outbox
@@ -27,6 +28,7 @@ from replayhub.site.outbox_listing import OutboxListing
 from replayhub.site.prune_feed import list_prunes
 from replayhub.site.reader_requests import ReaderRequests
 from replayhub.site.recovery import SiteRecovery, is_registered
+from replayhub.site.reupload import Reuploader
 from replayhub.site.sessions import Sessions
 from replayhub.site.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
 from replayhub.store.volume import Chunk
@@ -59,6 +61,7 @@ class Site(Node):
         super().__init__(environment, options.name, options.initial_hubs)
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
+        self.lost_segments = LostSegments(self.links)
         self.outbox = Outbox(self, options.outbox_bytes)
         self.agent_tokens = AgentTokens(self, options.agent_token_hash)
         self.egress = Egress(self, self.outbox)
@@ -115,6 +118,8 @@ class Site(Node):
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
         return [
             self.links.run_for_each(self.mirror.maintain_link),
+            self.links.run_for_each(self.lost_segments.follow_hub),
+            repeat_forever(Reuploader(self, self.lost_segments, self.outbox).reupload_cached),
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),

@@ -1,0 +1,61 @@
+"""Returns cached segments for which the hubs find no copy, through the outbox."""
+
+import asyncio
+import logging
+
+from replayhub.concurrency import get_time
+from replayhub.errors import ReplayHubError
+from replayhub.node.base import Node
+from replayhub.site.lost_segments import LostSegments
+from replayhub.site.outbox import Outbox
+from replayhub.transport.messages.base import Upload
+
+logger = logging.getLogger(__name__)
+
+REPAIR_AGENT = (
+    "replayhub-repair"  # Not the publisher's name: an agent of that name at this site would skip the segment.
+)
+RETRY_SECONDS = 30.0  # Longer than the hubs need to take a restored segment off their lists.
+SCAN_PAGE_SIZE = 4096
+SCAN_PAUSE_SECONDS = 0.25
+
+
+class Reuploader:
+    def __init__(self, node: Node, lost_segments: LostSegments, outbox: Outbox) -> None:
+        self._node = node
+        self._lost_segments = lost_segments
+        self._outbox = outbox
+        self._retry_times: dict[str, float] = {}
+
+    async def reupload_cached(self) -> None:
+        """Make one pass over the unavailable segments. Each site starts at a random index, so few upload the same."""
+        await self._lost_segments.changed.wait_until(self._lost_segments.list_unavailable)
+        self._retry_times = {key: time for key, time in self._retry_times.items() if time > get_time()}
+        segment_ids = self._lost_segments.list_unavailable()
+        start = self._node.environment.random.randrange(len(segment_ids))
+        for index, segment_id in enumerate(segment_ids[start:] + segment_ids[:start]):
+            if index % SCAN_PAGE_SIZE == 0:
+                await asyncio.sleep(SCAN_PAUSE_SECONDS)
+            if self._should_upload(segment_id):
+                try:
+                    await self._upload_segment(segment_id)
+                except ReplayHubError as error:
+                    logger.warning("Cannot queue the cached copy of segment %s: %s", segment_id, error)
+                self._retry_times[segment_id] = get_time() + RETRY_SECONDS
+
+    def _should_upload(self, segment_id: str) -> bool:
+        return (
+            segment_id in self._node.cache
+            and segment_id not in self._retry_times
+            and segment_id not in self._outbox.entries
+            and self._lost_segments.is_unavailable(segment_id)
+        )
+
+    async def _upload_segment(self, segment_id: str) -> None:
+        """Queue one segment and wait for its upload, which leaves the outbox's capacity to the agents."""
+        # R7: the cache and then the outbox verify the hash. R8: both refuse a pruned ID, and so does the hub.
+        async with self._node.open_segment_file(segment_id, may_fetch=False) as source:
+            upload = Upload(segment_id, source.size, REPAIR_AGENT)
+            await self._outbox.enqueue(upload, source.read_chunks(0, source.size))
+        logger.warning("No reachable hub has segment %s. Its cached copy is queued for upload.", segment_id)
+        await self._outbox.changed.wait_until(lambda: segment_id not in self._outbox.entries, RETRY_SECONDS)
