@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is still starting or recovering."
           remedy: "'replayhub status' names the hubs that it waits for."
+      - alert: ReplayhubSegmentsLost
+        expr: replayhub_lost_segments > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} finds no copy of {{ $value }} segments on any hub."
+          remedy: "'replayhub status' names them. Start any stopped site, restore the files or publish them again."
       - alert: ReplayhubSingleCopy
         expr: replayhub_single_copy_segments > 0
         for: 15m

@@ -7,7 +7,15 @@ from typing import Literal
 import msgspec
 
 from replayhub.client.fan_out import run_for_each
-from replayhub.client.health import MIN_FREE_BYTES, SLOW_LINK_REMEDY, collect_status, describe_link
+from replayhub.client.health import (
+    LOSS_REMEDY,
+    MIN_FREE_BYTES,
+    SLOW_LINK_REMEDY,
+    collect_status,
+    describe_link,
+    describe_losses,
+    describe_single_copies,
+)
 from replayhub.client.network import NetworkClient, describe_state
 from replayhub.client.saving_checks import find_outbox_problems
 from replayhub.errors import ReplayHubError
@@ -21,6 +29,7 @@ DAY_SECONDS = 86_400
 EXPIRY_WARNING_SECONDS = 14 * DAY_SECONDS
 DISK_WARNING_SECONDS = 14 * DAY_SECONDS
 RECOVERY_REMEDY = "Start the hubs that it waits for, or remove a lost one with 'replayhub hub remove --dead'."
+SINGLE_COPY_REMEDY = "Stop no hub. Start any that is down, and check that two hubs have free space."
 SUSPENSION_REMEDY = "The operator ends the suspension with 'replayhub site resume'."
 
 Level = Literal["ok", "warning", "error"]
@@ -77,6 +86,8 @@ def diagnose_network(kit: Kit, timeout_seconds: float) -> Iterator[Finding]:
         yield from (explain_failure("error", name, error) for name, error in status.unreachable_hubs.items())
         for hub in status.hubs:
             yield from _check_node(hub)
+    for hub in status.hubs:
+        yield from _check_copies(hub)
     sites = {site.name: site for site in status.sites}
     for name, report_time in status.site_report_times.items():
         if name in status.suspended_sites:
@@ -106,6 +117,13 @@ def _check_node(node: HubStatus | SiteStatus) -> Iterator[Finding]:
     if node.credential_expiry_time is not None:
         yield _check_expiry(node.name, node.credential_expiry_time - time.time())
     yield _check_disk(node)
+
+
+def _check_copies(hub: HubStatus) -> Iterator[Finding]:
+    if hub.under_replicated_count:
+        yield Finding("error", "copies", hub.name, describe_single_copies(hub), SINGLE_COPY_REMEDY)
+    if hub.lost_count:
+        yield Finding("error", "copies", hub.name, describe_losses(hub), LOSS_REMEDY)
 
 
 def _check_expiry(name: str, remaining_seconds: float) -> Finding:

@@ -17,6 +17,7 @@ from replayhub.units import format_duration, format_rate, format_size
 MAX_QUEUED_SECONDS = 300.0
 MIN_FREE_BYTES = 500 * 10**6
 POLL_INTERVAL_SECONDS = 0.5
+LOSS_REMEDY = "Start any stopped site, restore the files or publish them again. To give them up, prune their IDs."
 SLOW_LINK_REMEDY = "Raise its bandwidth or download_rate_limit, or narrow prefetch_tasks in site.toml."
 
 
@@ -72,6 +73,15 @@ def _list_replication_problems(outcomes: Outcomes[HubStatus]) -> list[str]:
     return problems + [problem for hub in hubs.values() for problem in _find_hub_problems(hub, set(hubs))]
 
 
+def describe_single_copies(hub: HubStatus) -> str:
+    return f"{hub.name} has replicas without a confirmed second copy: {hub.under_replicated_count:,}."
+
+
+def describe_losses(hub: HubStatus) -> str:
+    named_ids = " ".join(hub.lost_ids) + (" and more" if hub.lost_count > len(hub.lost_ids) else "")
+    return f"{hub.name} reports lost segments, of which no hub has a copy: {hub.lost_count:,} ({named_ids})."
+
+
 def describe_link(site: SiteStatus) -> str:
     rate = site.download_bytes_per_second
     measured = "has downloaded too little to measure its rate" if rate is None else f"downloads at {format_rate(rate)}"
@@ -95,7 +105,9 @@ def _find_hub_problems(hub: HubStatus, running_names: set[str]) -> Iterator[str]
     if peer_names := [link.name for link in hub.links if not link.is_up and link.name in running_names]:
         yield f"{hub.name} cannot reach {', '.join(peer_names)}."
     if hub.under_replicated_count:
-        yield f"{hub.name} has replicas without a confirmed second copy: {hub.under_replicated_count:,}."
+        yield describe_single_copies(hub)
+    if hub.lost_count:
+        yield f"{describe_losses(hub)} {LOSS_REMEDY}"
 
 
 def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
