@@ -50,6 +50,20 @@ class Invitation(msgspec.Struct, frozen=True):
     expiry_time: float
 
 
+class Authorization(msgspec.Struct, frozen=True):
+    """Identifies one grant of access, and the operator's token that made it. Records derived from it inherit this."""
+
+    token_hash: str
+    nonce: int
+
+
+class Succession(msgspec.Struct, frozen=True):
+    """How the operator's token came to replace the earlier ones."""
+
+    replacement_times: tuple[float, ...]  # Oldest first.
+    ratified_nonces: tuple[int, ...]  # The grants of earlier tokens that were valid where this one replaced them.
+
+
 class Credential(Setting, frozen=True, kw_only=True):
     """The tokens of one hub, site or operator. Only their hashes are replicated."""
 
@@ -58,6 +72,8 @@ class Credential(Setting, frozen=True, kw_only=True):
     expiry_time: float | None = None
     epoch: int = 0  # Each reissue increments it.
     invitation: Invitation | None = None
+    authorization: Authorization | None = None
+    succession: Succession | None = None  # Of the operator.
 
     @property
     def finality(self) -> int:
@@ -83,6 +99,7 @@ class SiteAccess(Setting, frozen=True, kw_only=True):
     """Whether hubs accept a site's tokens. Only operators write it, so a renewal cannot undo it."""
 
     state: AccessState
+    authorization: Authorization | None = None
 
     @property
     def finality(self) -> int:
@@ -142,15 +159,23 @@ def decode_setting(body: bytes) -> AnySetting | None:
         return None
 
 
-def _get_precedence(setting: Setting) -> tuple[int, int, bytes]:
-    return setting.finality, setting.version, msgspec.msgpack.encode(setting)
+def _get_precedence(setting: Setting) -> tuple[int, list[float], int, bytes]:
+    """Where one operator's token was replaced twice, the earlier replacement wins, whatever followed the later one."""
+    times = setting.succession.replacement_times if isinstance(setting, Credential) and setting.succession else ()
+    return setting.finality - len(times), [-time for time in times], setting.version, msgspec.msgpack.encode(setting)
 
 
 class Settings:
-    """The winning setting of every key. The result does not depend on the order of `apply` calls."""
+    """The winning setting of every key. The result does not depend on the order of `apply` calls.
+
+    A hub that has not heard of the replacement of the operator's token still accepts the old one. So a grant is valid
+    only if the present token made it, or the replacement ratified it. Readers see any other grant as withdrawn.
+    """
 
     def __init__(self, initial: Iterable[Setting] = ()) -> None:
         self._by_type: dict[type[Setting], dict[str, Setting]] = {}
+        self._effective_by_type: dict[type[Setting], dict[str, Setting]] = {}
+        self._operator: Credential | None = None
         self.change_count = 0
         for setting in initial:
             self.apply(setting)
@@ -160,6 +185,9 @@ class Settings:
         current = by_name.get(setting.name)
         if current is None or _get_precedence(setting) > _get_precedence(current):
             by_name[setting.name] = setting
+            if isinstance(setting, Credential) and setting.role == "operator":
+                self._operator = setting
+            self._effective_by_type.clear()
             self.change_count += 1
 
     def apply_encoded(self, body: bytes) -> None:
@@ -167,7 +195,36 @@ class Settings:
             self.apply(setting)
 
     def get_all(self, setting_type: type[S]) -> Mapping[str, S]:
-        return cast("Mapping[str, S]", self._by_type.get(setting_type, {}))
+        by_name = self._by_type.get(setting_type, {})
+        if setting_type in {Credential, SiteAccess, HubMember}:
+            if setting_type not in self._effective_by_type:
+                self._effective_by_type[setting_type] = {
+                    name: self._resolve_grant(item) for name, item in by_name.items()
+                }
+            by_name = self._effective_by_type[setting_type]
+        return cast("Mapping[str, S]", by_name)
+
+    def _resolve_grant(self, setting: Setting) -> Setting:
+        """A void grant does not restore the setting that it replaced, so it cannot undo a withdrawal either."""
+        match setting:
+            case Credential() if self.is_void(setting):
+                return msgspec.structs.replace(setting, token_hashes=(), invitation=None)
+            case SiteAccess(state="active") if self.is_void(setting):
+                return msgspec.structs.replace(setting, state="suspended")
+            case HubMember() if self.is_void(self._by_type.get(Credential, {}).get(setting.name)):
+                return msgspec.structs.replace(setting, state="removed")
+        return setting
+
+    def is_void(self, setting: Setting | None) -> bool:
+        grant = setting.authorization if isinstance(setting, Credential | SiteAccess) else None
+        operator = self._operator
+        if grant is None or operator is None or operator.succession is None:
+            return False
+        return grant.token_hash not in operator.token_hashes and grant.nonce not in operator.succession.ratified_nonces
+
+    def list_valid_nonces(self) -> list[int]:
+        grants: list[Credential | SiteAccess] = [*self.get_all(Credential).values(), *self.get_all(SiteAccess).values()]
+        return sorted(item.authorization.nonce for item in grants if item.authorization and not self.is_void(item))
 
     def get(self, setting_type: type[S], name: str) -> S | None:
         return self.get_all(setting_type).get(name)
@@ -191,6 +248,7 @@ class Settings:
         )
 
     def list_settings(self) -> list[AnySetting]:
+        """Return the winning records as they were written, for another `Settings` to apply."""
         return [cast("AnySetting", setting) for by_name in self._by_type.values() for setting in by_name.values()]
 
     def with_overrides(self, overrides: Iterable[Setting]) -> "Settings":

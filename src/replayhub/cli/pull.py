@@ -40,7 +40,7 @@ def command(
         _create_durable_directory(output_directory.absolute())
         segments = agent.pull(limit, tasks or None, timeout_seconds)
         for segment in segments:
-            write_file_atomically(output_directory / f"{segment.id}.safetensors", segment.data)
+            write_file_atomically(output_directory / f"{segment.id}.safetensors", segment.data, 0o600)
             # R15: a commit covers only yielded segments, and the file and directory entry of each one are synced.
             agent.commit()
             segment_count, segment_bytes = segment_count + 1, segment_bytes + segment.size

@@ -1,5 +1,6 @@
 """Issues TLS certificates that pass strict X.509 verification."""
 
+import contextlib
 import datetime
 import ipaddress
 import time
@@ -7,9 +8,12 @@ from collections.abc import Iterable
 from typing import NamedTuple, cast
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from replayhub.errors import ConfigurationError
 
 AUTHORITY_LIFETIME = datetime.timedelta(days=20 * 365)
 SERVER_LIFETIME = datetime.timedelta(days=825)
@@ -61,11 +65,26 @@ def renew_server_certificate(chain_pem: str, issuer_key_pem: str, hosts: list[st
     The start is kept, in case this clock runs ahead.
     """
     old, issuer = x509.load_pem_x509_certificates(chain_pem.encode())
+    _check_issuer_key(issuer, issuer_key_pem)
     public_key = cast("ec.EllipticCurvePublicKey", old.public_key())
     builder = _create_builder(old.subject, public_key, is_authority=False, start_time=old.not_valid_before_utc)
     old_names = old.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
     builder = _add_server_extensions(builder, map(_create_host_name, dict.fromkeys(hosts)) if hosts else old_names)
     return _sign_certificate(builder, issuer.subject, issuer_key_pem) + issuer.public_bytes(_PEM).decode()
+
+
+def _check_issuer_key(issuer: x509.Certificate, issuer_key_pem: str) -> None:
+    with contextlib.suppress(ValueError, TypeError, UnsupportedAlgorithm):
+        if serialization.load_pem_private_key(issuer_key_pem.encode(), None).public_key() == issuer.public_key():
+            return
+    raise ConfigurationError(
+        "issuer.key is not the unencrypted key of the issuer in tls.pem. Restore it from a backup."
+    )
+
+
+def get_chain_expiry_time(chain_pem: str) -> float:
+    """Return the earliest expiry of the certificate and its issuer."""
+    return min(item.not_valid_after_utc.timestamp() for item in x509.load_pem_x509_certificates(chain_pem.encode()))
 
 
 def get_expiry_time(chain_pem: str) -> float:

@@ -9,12 +9,15 @@ from pyreqwest.client import Client
 from replayhub.config_files import read_text
 from replayhub.errors import ConfigurationError
 from replayhub.transport.client import HttpsChannel, create_client
+from replayhub.transport.proxy_url import check_proxy_variables
 
 
 def create_hub_client(ca_certificate: str, proxy_url: str | None = None, ca_bundle: Path | None = None) -> Client:
     bundle_pem = read_text(ca_bundle) if ca_bundle else ""
     if ca_bundle and ssl.PEM_HEADER not in bundle_pem:
         raise ConfigurationError(f"The ca_bundle {ca_bundle} has no certificate. Export it in PEM (Base-64) format.")
+    if not proxy_url:
+        check_proxy_variables()
     try:
         return create_client(ca_certificate + bundle_pem, proxy_url)
     except ValueError:

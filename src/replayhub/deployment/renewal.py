@@ -8,11 +8,17 @@ from collections.abc import Awaitable, Callable
 
 from replayhub.catalog.settings import Credential, RenewedToken
 from replayhub.config_files import read_text, write_private_file
-from replayhub.deployment.certificates import SERVER_LIFETIME, get_expiry_time, renew_server_certificate
+from replayhub.deployment.certificates import (
+    SERVER_LIFETIME,
+    get_chain_expiry_time,
+    get_expiry_time,
+    renew_server_certificate,
+)
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.hub_client import HubDialer
-from replayhub.errors import ReplayHubError
+from replayhub.errors import ConflictError, ReplayHubError
 from replayhub.node.base import Node
+from replayhub.node.links import HubLink
 from replayhub.site.site import Site
 from replayhub.transport.messages.access import RenewToken
 from replayhub.transport.messages.sync import Ping
@@ -23,6 +29,9 @@ logger = logging.getLogger(__name__)
 
 CHECK_INTERVAL_SECONDS = 2.0
 RENEWAL_AGE_SECONDS = 90 * 86_400.0  # Early, so that a backup or an offline node stays usable for two years.
+MIN_DISCARD_INTERVAL_SECONDS = 10.0
+MAX_DISCARD_INTERVAL_SECONDS = 86_400.0
+ABSENT_PEER_TIMEOUT_SECONDS = 86_400.0
 
 
 class CredentialRenewer:
@@ -34,6 +43,9 @@ class CredentialRenewer:
         self._first_token_expiry_time = directory.load_identity().first_token_expiry_time
         self._failing_steps: set[str] = set()
         self._earliest_renewal_time = 0.0  # Monotonic. It limits a node whose wall clock runs ahead of the hubs'.
+        self._earliest_discard_time = 0.0  # Monotonic.
+        self._discard_interval_seconds = MIN_DISCARD_INTERVAL_SECONDS
+        self._start_time = time.monotonic()
         self._report_expiry_time()
 
     async def check_credentials(self) -> None:
@@ -52,7 +64,7 @@ class CredentialRenewer:
             self._failing_steps.add(step.__name__)
 
     def _report_expiry_time(self) -> None:
-        certificate_expiry_time = get_expiry_time(self._endpoint.certificate_pem)
+        certificate_expiry_time = get_chain_expiry_time(self._endpoint.certificate_pem)
         self._node.credential_expiry_time = min(self._get_token_expiry_time(), certificate_expiry_time)
 
     def _get_token_expiry_time(self) -> float:
@@ -94,21 +106,37 @@ class CredentialRenewer:
         if next_expiry_time is None:
             link = self._node.environment.random.choice(reachable_links)
             await link.channel.call(RenewToken(hash_token(next_token)))
-        elif next_expiry_time <= time.time():
-            next_path.unlink()  # It expired unused.
-        # Two hubs that each changed to a token unknown to the other could not sync. So the node keeps its token until
-        # every hub accepts the next one, unless a hub stays away for half of the token's lifetime.
-        elif age_seconds > TOKEN_LIFETIME_SECONDS / 2 or await self._is_accepted_by_all_hubs(next_token):
+        elif next_expiry_time <= max(time.time(), self._get_token_expiry_time()):
+            self._discard_next_token()
+        elif await self._is_accepted_by_hubs(next_token, self._list_required_hubs(age_seconds)):
             next_path.replace(self._directory.token_path)  # Both tokens are valid, so the rename need not be durable.
             self._dialer.token = next_token
             self._earliest_renewal_time = time.monotonic() + RENEWAL_AGE_SECONDS
             logger.info("Renewed the token.")
 
-    async def _is_accepted_by_all_hubs(self, token: str) -> bool:
+    def _discard_next_token(self) -> None:
+        """It expired unused, or a clock is wrong. Then its successor fails too, so back off: each one is a record."""
+        if time.monotonic() >= self._earliest_discard_time:
+            self._directory.next_token_path.unlink()  # The node has never depended on it, and keeps its present token.
+            self._earliest_discard_time = time.monotonic() + self._discard_interval_seconds
+            self._discard_interval_seconds = min(2 * self._discard_interval_seconds, MAX_DISCARD_INTERVAL_SECONDS)
+        raise ConflictError("the new token has expired, or expires before the present one. Check the nodes' clocks.")
+
+    def _list_required_hubs(self, age_seconds: float) -> list[HubLink]:
+        """Two hubs that each changed to a token unknown to the other could not sync, so every hub must accept it.
+
+        Absent hubs are excepted after half of the token's lifetime. A hub also waits by its monotonic clock, so that a
+        jump of the wall clocks during a partition cannot make that partition permanent.
+        """
+        has_waited = isinstance(self._node, Site) or time.monotonic() - self._start_time > ABSENT_PEER_TIMEOUT_SECONDS
+        is_overdue = has_waited and age_seconds > TOKEN_LIFETIME_SECONDS / 2
+        return self._node.links.list_reachable() if is_overdue else list(self._node.links)
+
+    async def _is_accepted_by_hubs(self, token: str, links: list[HubLink]) -> bool:
         with contextlib.suppress(ReplayHubError):
-            for link in list(self._node.links):
+            for link in links:
                 if not link.is_up:
                     return False
                 await HubDialer(self._dialer.client, token).create_channel(link.url).call(Ping())
-            return True
+            return bool(links)
         return False

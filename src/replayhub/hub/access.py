@@ -4,8 +4,8 @@ import asyncio
 
 import msgspec
 
-from replayhub.catalog.settings import Credential, HubMember, Invitation, RenewedToken, SiteAccess
-from replayhub.errors import AuthenticationError, ConflictError, LimitExceededError, NotFoundError
+from replayhub.catalog.settings import Credential, HubMember, Invitation, RenewedToken, SiteAccess, Succession
+from replayhub.errors import ConflictError, LimitExceededError, NotFoundError
 from replayhub.hub.author import RecordAuthor
 from replayhub.node.base import Node
 from replayhub.transport.messages.access import InviteSite, JoinSite, RenewToken, ReplaceOperatorToken, SetSiteAccess
@@ -14,6 +14,7 @@ from replayhub.transport.service import Principal
 from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, TokenIndex
 
 MAX_UNEXPIRED_TOKEN_COUNT = 100  # For each node. Scheduled renewal needs 10.
+EXCESS_RENEWAL_INTERVAL_SECONDS = 30 * 86_400.0  # Beyond that count. So no burst of renewals prevents a scheduled one.
 
 
 class AccessRequests:
@@ -43,7 +44,7 @@ class AccessRequests:
         return invitation.expiry_time
 
     async def handle_join(self, principal: Principal, request: JoinSite) -> list[HubMember]:
-        credential = self._get_credential(principal)
+        credential = self._tokens.get_credential(principal.token_hash)
         invitation = credential.invitation
         assert invitation is not None
         if invitation.hub != self._hub_name:
@@ -73,15 +74,12 @@ class AccessRequests:
 
     async def handle_renew(self, principal: Principal, request: RenewToken) -> Empty:
         async with self._renewal_lock:
-            root_hash = self._get_credential(principal).token_hashes[0]
+            root_hash = self._tokens.get_credential(principal.token_hash).token_hashes[0]
             renewals = [item for item in self._settings.get_all(RenewedToken).values() if item.root_hash == root_hash]
             if any(renewal.token_hash == request.token_hash for renewal in renewals):
                 return Empty()  # A retry.
             self._check_unused(request.token_hash)
-            if sum(renewal.expiry_time > self._get_wall_time() for renewal in renewals) >= MAX_UNEXPIRED_TOKEN_COUNT:
-                raise LimitExceededError(
-                    f"{principal.name} has {MAX_UNEXPIRED_TOKEN_COUNT} unexpired tokens. Reissue its credential."
-                )
+            self._check_renewal_limit(principal.name, renewals)
             renewal = RenewedToken(
                 name=f"{principal.name}/{request.token_hash}",
                 root_hash=root_hash,
@@ -91,17 +89,25 @@ class AccessRequests:
         return Empty()
 
     async def handle_replace_operator_token(self, principal: Principal, request: ReplaceOperatorToken) -> Empty:
-        credential = self._get_credential(principal)
+        credential = self._tokens.get_credential(principal.token_hash)
         self._check_unused(request.token_hash)
-        credential = msgspec.structs.replace(credential, token_hashes=(request.token_hash,), epoch=credential.epoch + 1)
+        earlier_times = credential.succession.replacement_times if credential.succession else ()
+        succession = Succession((*earlier_times, self._get_wall_time()), tuple(self._settings.list_valid_nonces()))
+        credential = msgspec.structs.replace(
+            credential, token_hashes=(request.token_hash,), epoch=credential.epoch + 1, succession=succession
+        )
         await self._author.publish_settings([credential], principal.name, request.reason)
         return Empty()
 
-    def _get_credential(self, principal: Principal) -> Credential:
-        """Look the token up again: a reissue may have taken effect while the request's body was in transit."""
-        if grant := self._tokens.find_grant(principal.token_hash):
-            return grant.credential
-        raise AuthenticationError(f"The credential of {principal.name} was reissued during the request.")
+    def _check_renewal_limit(self, node_name: str, renewals: list[RenewedToken]) -> None:
+        now, new_expiry_time = self._get_wall_time(), self._get_new_expiry_time()
+        if sum(renewal.expiry_time > now for renewal in renewals) >= MAX_UNEXPIRED_TOKEN_COUNT and any(
+            abs(new_expiry_time - renewal.expiry_time) < EXCESS_RENEWAL_INTERVAL_SECONDS for renewal in renewals
+        ):
+            raise LimitExceededError(
+                f"{node_name} has {MAX_UNEXPIRED_TOKEN_COUNT} unexpired tokens, and may add only one in 30 days. "
+                "If it did not request them, reissue its credential."
+            )
 
     def _get_new_expiry_time(self) -> float:
         return self._get_wall_time() + TOKEN_LIFETIME_SECONDS

@@ -10,6 +10,7 @@ from replayhub.catalog.records import MAX_IDS_PER_PRUNE, ORIGIN_BITS, Add, Dot, 
 from replayhub.catalog.settings import Setting
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
+from replayhub.hub.authorization import authorize_setting
 from replayhub.node.environment import Environment
 from replayhub.segment.header import SegmentHeader
 from replayhub.transport.messages.base import Upload
@@ -21,6 +22,7 @@ MAX_PRUNE_PAUSE_SECONDS = 0.1
 class RecordAuthor:
     def __init__(self, environment: Environment, catalog: Catalog, check_writable: Callable[[], None]) -> None:
         self._catalog = catalog
+        self._create_nonce = environment.create_nonce
         self._get_wall_time = environment.get_wall_time
         self._check_writable = check_writable
         # R1: the origin exists only in this process, so a restored disk cannot reuse a dot. It enters version vectors
@@ -53,6 +55,7 @@ class RecordAuthor:
     async def publish_settings(self, settings: Sequence[Setting], actor: str, reason: str) -> None:
         records = []
         for setting in settings:
+            setting = authorize_setting(setting, self._catalog.settings, self._create_nonce)
             current = self._catalog.settings.get(type(setting), setting.name)
             version, time = current.version + 1 if current else 1, self._get_wall_time()
             records.append(msgspec.structs.replace(setting, version=version, actor=actor, reason=reason, time=time))

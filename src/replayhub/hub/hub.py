@@ -16,6 +16,7 @@ from replayhub.hub import audit_log, membership, retention
 from replayhub.hub.access import AccessRequests
 from replayhub.hub.authentication import Authenticator
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.authorization import act_for_principal
 from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
 from replayhub.hub.census import CENSUS_INTERVAL_SECONDS, Census
@@ -45,7 +46,7 @@ from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import ChunkScheduler
 from replayhub.transport.messages import access, admin, replication, safety, status, sync
-from replayhub.transport.messages.base import Request, Upload, UploadResult
+from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.service import Principal, Route, SegmentSource
 
 HUBS: tuple[Role, ...] = ("hub",)
@@ -168,6 +169,10 @@ class Hub(Node):
     def authenticate(self, token: str) -> Principal:
         return self.authenticator.authenticate(token)
 
+    async def handle_request(self, principal: Principal, request: Request[R]) -> R:
+        with act_for_principal(principal):
+            return await super().handle_request(principal, request)
+
     def get_not_ready_reason(self) -> str | None:
         return self.readiness.get_not_ready_reason()
 
@@ -178,6 +183,7 @@ class Hub(Node):
             raise UnavailableError(
                 f"Hub {self.name} reaches no other hub, and a change needs two. Nothing was changed."
             )
+        self.sync.check_synced()
 
     def get_hub_state(self) -> sync.HubState:
         return sync.HubState(
@@ -203,6 +209,7 @@ class Hub(Node):
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         if upload.is_replica:
             principal.require_role("hub")
+            self.sync.check_synced()
             async with self.second_copy_pool.admit(principal.name):
                 with self.scheduler.prioritize_upload():
                     return await self.uploads.store_second_copy(upload, chunks)

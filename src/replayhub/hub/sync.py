@@ -5,9 +5,10 @@ import math
 from collections.abc import Callable
 
 from replayhub.catalog.delta import read_delta
+from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.vectors import Heads, covers
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
-from replayhub.errors import InvalidRequestError, PermissionDeniedError
+from replayhub.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
@@ -30,6 +31,7 @@ class HubSync:
         self._last_poll_times: dict[str, float] = {}
         self._backlog_link: HubLink | None = None
         self._backlog_request_time = 0.0
+        self._has_synced = False
         self._backlog_ended = Signal()
 
     def get_stored_heads(self) -> Heads:
@@ -39,6 +41,17 @@ class HubSync:
     def has_peer(self) -> bool:
         """Return whether records can reach a second hub, whichever of the two dials."""
         return any(link.is_up or self._is_polling(link) for link in self._node.links)
+
+    def has_synced(self) -> bool:
+        """Until this process has caught up with a peer, it accepts tokens that were withdrawn while it was down."""
+        self._has_synced = self._has_synced or any(link.completed_sync for link in self._node.links)
+        return self._has_synced
+
+    def check_synced(self) -> None:
+        if not self.has_synced():
+            raise UnavailableError(
+                f"Hub {self._node.name} is starting, and has not yet synced with another hub. Nothing was changed."
+            )
 
     def _is_polling(self, link: HubLink) -> bool:
         return get_time() - self._last_poll_times.get(link.name, -math.inf) < PEER_SILENCE_SECONDS
@@ -72,8 +85,10 @@ class HubSync:
         if request.session != session:
             # R12: whatever an earlier process of this peer sent is either committed now or will be ignored.
             await self._node.database.wait_for_writes()
-        elif not self._node.follower.is_sealed:
-            await self._catalog.merge_runs(request.runs)
+        elif self.has_synced() and not self._node.follower.is_sealed:
+            # The token may be of a hub whose removal has not arrived yet. So settings, which grant access, come only
+            # in responses: from a member's address, under its certificate.
+            await self._catalog.merge_runs([run for run in request.runs if get_kind(run.stream) != Kind.SETTING])
         await self._catalog.confirm_pending(request.summary.heads)
         if heads is not None:
             await self._wait_for_records(heads, request.wait_seconds)
@@ -131,14 +146,15 @@ class HubSync:
                 self._backlog_ended.notify()
 
     async def _push_to_silent_peer(self, link: HubLink) -> None:
-        """Send records to a peer that cannot dial this hub, so that one connection syncs both ways."""
+        """Send adds and prunes to a peer that cannot dial this hub, so that one connection syncs both ways."""
         if self._is_polling(link) or not link.is_up:
             await self._node.links.changed.wait_until(lambda: link.is_up)
             await asyncio.sleep(POLL_SECONDS)  # After an outage, the peer needs this long to dial again.
             return
         peer_heads = link.heads
-        if peer_heads is not None and not covers(peer_heads, self.get_stored_heads()):
-            runs, _ = read_delta(self._catalog, self.get_stored_heads(), peer_heads, SYNC_ID_LIMIT)
+        heads = {stream: head for stream, head in self.get_stored_heads().items() if get_kind(stream) != Kind.SETTING}
+        if peer_heads is not None and not covers(peer_heads, heads):
+            runs, _ = read_delta(self._catalog, heads, peer_heads, SYNC_ID_LIMIT)
             await self._node.follower.exchange_records(link, id_limit=0, runs=runs)
             if link.heads != peer_heads:
                 return
