@@ -14,7 +14,7 @@ from tests.harness.https import send_request
 from tests.harness.waiting import TIMEOUT_SECONDS
 
 
-@pytest.mark.parametrize("marker_version", [None, 2])
+@pytest.mark.parametrize("marker_version", [None, 3])
 def test_hub_without_a_current_marker_waits_for_every_member(start_network, marker_version):
     network = start_network(3, 1)
     segment_ids = publish_saved(network.open_agent("writer"))

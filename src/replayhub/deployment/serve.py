@@ -203,13 +203,13 @@ class _NodeProcess:
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         migrate_catalog(data.database_path)
-        database = Database(data.database_path, run_in_thread, data.record_commit, data.release_reserve)
+        database = Database(data.database_path, run_in_thread, data.marker.record_commit, data.release_reserve)
         with contextlib.closing(database):
             yield Environment(
                 database=database,
                 durable_volume=durable_volume,
                 cache_volume=cache_volume,
-                is_disk_stale=data.is_stale(database.commit_count),
+                is_disk_stale=data.marker.is_stale(database.commit_count),
                 run_blocking=run_in_thread,
                 create_channel=self._dialer.create_channel,
                 get_wall_time=time.time,

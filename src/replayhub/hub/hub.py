@@ -20,6 +20,7 @@ from replayhub.hub.authorization import act_for_principal
 from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
 from replayhub.hub.census import CENSUS_INTERVAL_SECONDS, Census
+from replayhub.hub.disk_states import DiskStates
 from replayhub.hub.download_rate import DownloadRateController
 from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
@@ -45,7 +46,7 @@ from replayhub.node.schemas import enforce_schema
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import ChunkScheduler
-from replayhub.transport.messages import access, admin, replication, safety, status, sync
+from replayhub.transport.messages import access, admin, recovery, replication, safety, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.service import Principal, Route, SegmentSource
 
@@ -116,8 +117,9 @@ class Hub(Node):
             sync.Sync: Route(HUBS + SITES, self.sync.handle_sync, needs_readiness=False),
             sync.GetRecords: Route(HUBS + SITES, catalog.handle_get_records),
             sync.GetRangeHashes: Route(HUBS + SITES, catalog.handle_get_range_hashes),
+            recovery.SwapDiskState: Route(HUBS + SITES, DiskStates(self.database, self.links).handle_swap),
             replication.SurveyReplicas: Route(HUBS, self.surveyor.handle_survey),
-            replication.VouchForReplicas: Route(HUBS, self.surveyor.handle_vouch),
+            replication.VouchForReplicas: Route(HUBS, self._handle_vouch),
             replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
             replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
@@ -150,6 +152,7 @@ class Hub(Node):
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
         return [
             self.links.run_for_each(self.sync.maintain_link),
+            self.rollback_check.run(),
             self.readiness.complete_startup(),
             self.scheduler.grant_turns(),
             repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
@@ -239,6 +242,11 @@ class Hub(Node):
 
     async def verify_durable_file(self, segment_id: str) -> None:
         await self.replicas.verify_replica(segment_id)
+
+    async def _handle_vouch(self, principal: Principal, request: replication.VouchForReplicas) -> replication.Holdings:
+        if not self.rollback_check.is_complete:
+            raise UnavailableError(f"Hub {self.name} has yet to ask another hub whether its disk was rolled back.")
+        return await self.surveyor.handle_vouch(principal, request)
 
     async def _handle_get_status(self, principal: Principal, _request: status.GetStatus) -> status.HubStatus:
         groups = self.replicas.index.list_groups()

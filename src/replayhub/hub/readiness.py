@@ -38,6 +38,7 @@ class Readiness:
             lambda: all(link.completed_sync or link.error for link in links), STARTUP_TIMEOUT_SECONDS
         )
         await links.changed.wait_until(lambda: any(link.completed_sync for link in links))
+        await links.changed.wait_until(lambda: self._node.rollback_check.is_complete)
         self.has_started = True
         links.changed.notify()
 
@@ -51,6 +52,7 @@ class Readiness:
             pass
         # R12: each record that this disk ever acknowledged is also on some other member, perhaps as pending there.
         # Every member has now sent all that it stores.
+        await self._node.rollback_check.wait_for_reachable_hubs()  # A later answer would begin another recovery.
         await disk.finish_recovery(generation)
 
     async def _catch_up_with_members(self) -> bool:

@@ -23,6 +23,7 @@ from replayhub.node.follower import CatalogFollower
 from replayhub.node.links import HubLink, HubLinks
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.node.prune_cleanup import PruneCleanup
+from replayhub.node.rollback_check import RollbackCheck
 from replayhub.store.cache import SegmentCache
 from replayhub.store.chunks import create_chunk_reader
 from replayhub.store.files import SegmentFiles
@@ -58,6 +59,7 @@ class Node(abc.ABC):
         self.catalog = Catalog(self.database, initial_settings)
         self.links = HubLinks(environment, self.catalog, name)
         self.disk = DiskIdentity(environment, self.links.changed)
+        self.rollback_check = RollbackCheck(self.disk, self.links)
         self.follower = CatalogFollower(self.catalog, self.get_hub_state)
         self.auditor = CatalogAuditor(self.catalog, self.links, environment.random)
         self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking)
@@ -128,6 +130,10 @@ class Node(abc.ABC):
     def check_ready(self) -> None:
         if reason := self.get_not_ready_reason():
             raise UnavailableError(f"{self.name} {reason}.")
+
+    def check_not_recovering(self) -> None:
+        if self.disk.is_recovering:
+            self.check_ready()
 
     async def handle_ping(self, _principal: Principal, request: Ping) -> Empty:
         runners = self.durable_files.incoming_runner, self.database.runner

@@ -1,7 +1,13 @@
-"""Whether this node's disk can be trusted to hold all that the node has acknowledged (R12, R16)."""
+"""Whether this node's disk can be trusted to hold all that the node has acknowledged (R12, R16).
+
+The disk records the commit count at which each of its processes started. So it can tell whether a version that another
+node has seen belongs to its own history, or to a branch that a rollback has discarded. Commit counts alone cannot: a
+rolled-back disk reaches the same counts again.
+"""
 
 import hmac
 import logging
+from collections.abc import Iterable
 
 import msgspec
 from blake3 import blake3
@@ -9,12 +15,22 @@ from msgspec.structs import replace
 
 from replayhub.concurrency import Signal
 from replayhub.node.environment import Environment
+from replayhub.transport.messages.recovery import MAX_SUPERSEDED_COUNT, DiskState
 from replayhub.transport.messages.sync import DiskVersion
 
 logger = logging.getLogger(__name__)
 
 KEY_BYTES = 32
 MAC_BYTES = 12
+MAX_START_COUNT = 1000
+
+
+class _Start(msgspec.Struct, frozen=True, array_like=True):
+    """One process, and the state in which it found the disk."""
+
+    incarnation: int
+    generation: int
+    commit_count: int
 
 
 class _StoredIdentity(msgspec.Struct, frozen=True):
@@ -22,6 +38,8 @@ class _StoredIdentity(msgspec.Struct, frozen=True):
     key: bytes  # Authenticates versions. It changes only with `generation`, so a rolled-back disk still has it.
     is_recovering: bool = False
     recovery_count: int = 0
+    starts: list[_Start] = []
+    superseded_generations: list[int] = []
 
 
 class DiskIdentity:
@@ -30,10 +48,13 @@ class DiskIdentity:
         self._database = environment.database
         self._changed = changed
         self._incarnation = environment.create_nonce()
-        self._initial_commit_count = self._database.commit_count
         self._state = self._database.get_value("disk", _StoredIdentity) or self._create_identity()
+        start = _Start(self._incarnation, self.generation, self._database.commit_count)
+        self._state = replace(self._state, starts=[*self._state.starts, start][-MAX_START_COUNT:])
         if environment.is_disk_stale:
             self._mark_recovering("its data directory is empty, damaged or a copy")
+        elif self.is_recovering:  # This may be a snapshot of a recovery that went on, so its generation is not reused.
+            self._mark_recovering("its last recovery did not finish")
 
     @property
     def generation(self) -> int:
@@ -50,6 +71,9 @@ class DiskIdentity:
     def get_version(self) -> DiskVersion:
         return self._create_version(self._incarnation, self._database.commit_count)
 
+    def get_state(self) -> DiskState:
+        return DiskState(self.get_version(), self._state.superseded_generations)
+
     def _create_version(self, incarnation: int, commit_count: int) -> DiskVersion:
         mac = blake3(f"{incarnation}:{commit_count}".encode(), key=self._state.key).digest(MAC_BYTES)
         return DiskVersion(self.generation, incarnation, commit_count, mac)
@@ -64,16 +88,35 @@ class DiskIdentity:
         """Must be the first write of the process, because any commit marks the data directory as current."""
         await self._database.write(lambda transaction: transaction.set_value("disk", self._state))
 
+    def contains_version(self, version: DiskVersion) -> bool:
+        """Return whether this disk holds every commit that the node had made at `version`."""
+        last_commit_count = self._database.commit_count
+        for start in reversed(self._state.starts):
+            if start.incarnation == version.incarnation:
+                return version.commit_count <= last_commit_count
+            last_commit_count = start.commit_count
+        # An unknown process belongs to this history only if it ended before the first recorded start.
+        return version.generation == self._state.starts[0].generation and version.commit_count <= last_commit_count
+
     async def check_witness(self, witnessed: DiskVersion | None, witness_name: str) -> None:
-        """Start to recover if an earlier process on this disk was seen with commits that the disk did not hold."""
+        """Start to recover if any node has seen commits of this generation that the disk does not hold."""
         if (
             witnessed is not None
             and witnessed.generation == self.generation
-            and witnessed.incarnation != self._incarnation
-            and witnessed.commit_count > self._initial_commit_count
             and self._is_authentic(witnessed)  # Otherwise any site could take a hub out of service.
         ):
-            await self.begin_recovery(f"{witness_name} has seen a later state of its disk")
+            await self.check_stored_state(DiskState(witnessed, []), witness_name)
+
+    async def check_stored_state(self, stored: DiskState, witness_name: str) -> None:
+        """Start to recover unless this disk, or one of its recoveries, accounts for a state that a hub has stored."""
+        generation = stored.version.generation
+        if self.contains_version(stored.version) or generation in self._state.superseded_generations:
+            return
+        # A recovery in progress began in this process, so after the one that was seen. It accounts for that one too.
+        if not self.is_recovering or generation == self.generation:
+            self._mark_recovering(f"{witness_name} has seen a later state of its disk")
+        self._supersede_generations([*stored.superseded_generations, generation])
+        await self.save()
 
     async def begin_recovery(self, cause: str) -> None:
         self._mark_recovering(cause)
@@ -93,5 +136,11 @@ class DiskIdentity:
 
     def _mark_recovering(self, cause: str) -> None:
         logger.warning("This node is recovering, because %s.", cause)
-        self._state = replace(self._create_identity(), is_recovering=True, recovery_count=self.recovery_count)
+        self._supersede_generations([self.generation])
+        identity = self._create_identity()
+        self._state = replace(self._state, generation=identity.generation, key=identity.key, is_recovering=True)
         self._changed.notify()
+
+    def _supersede_generations(self, generations: Iterable[int]) -> None:
+        merged = list(dict.fromkeys([*self._state.superseded_generations, *generations]))
+        self._state = replace(self._state, superseded_generations=merged[-MAX_SUPERSEDED_COUNT:])

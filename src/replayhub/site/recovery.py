@@ -21,7 +21,7 @@ REGISTRATION_HEDGE_SECONDS = 2.0
 def is_registered(node: Node) -> bool:
     """Return whether two hubs know that this site hands out segments, and its cursors account for all that it has."""
     registration = node.catalog.settings.get(SiteRegistration, node.name)
-    if registration is None:
+    if registration is None or not node.rollback_check.is_complete:
         return False
     return registration.disk_generation == node.disk.generation or node.disk.recovery_count > 0
 
@@ -38,11 +38,24 @@ class SiteRecovery:
         self._discarder = discarder
         self._tokens = tokens
         self._exchange_counts: dict[HubLink, int] = {}
+        node.rollback_check.hub_checks.append(self._check_report)
+
+    async def _check_report(self, link: HubLink) -> None:
+        """Every hub stores this site's reports, so one can be later than the state that the same hub stores."""
+        report = await link.channel.call(GetSiteReport())
+        if report and self._is_later_than_disk(report) and not self._node.disk.is_recovering:
+            await self._node.disk.begin_recovery(f"{link.name} stores a report from a later state of its disk")
+
+    def _is_later_than_disk(self, report: SiteReport) -> bool:
+        disk = self._node.disk
+        return report.recovery_count >= disk.recovery_count and not disk.contains_version(report.disk)
 
     async def maintain_registration(self) -> None:
         node = self._node
         await self._links.changed.wait_until(
-            lambda: node.disk.is_recovering or (self._mirror.has_caught_up and not is_registered(node))
+            lambda: (
+                node.disk.is_recovering or (node.is_ready and self._mirror.has_caught_up and not is_registered(node))
+            )
         )
         if node.disk.is_recovering:
             await self._recover_site()
@@ -66,20 +79,21 @@ class SiteRecovery:
         generation, links = self._node.disk.generation, list(self._links)
         self._exchange_counts = {link: link.exchange_count for link in links}
         await self._links.changed.wait_until(lambda: len(self.list_awaited_hubs()) <= 1 or links != list(self._links))
+        await self._node.rollback_check.wait_for_reachable_hubs()  # A later answer would begin another recovery.
         if links != list(self._links) or self._catalog.has_damaged_settings:
             return  # A hub that left may have passed its records to hubs that were already read.
         reports = await call_each((link for link in links if link.error is None), GetSiteReport())
         if len(reports) < len(links) - 1:
             raise UnavailableError(f"Only {len(reports)} of {len(links)} hubs returned this site's last report.")
         stored = sorted(filter(None, reports.values()), key=lambda report: report.version, reverse=True)
-        report = next(iter(stored), None)
+        report = next(filter(self._is_later_than_disk, stored), None)  # Without one, the disk's cursors are newest.
         # Every record that this site ever showed was stored on two hubs, so on at least one of those just read. That
         # includes its registration: without one, it has handed out nothing.
         was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
         await self._restore_cursors(report, DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet())
         await self._discarder.repeat_discards([discard for item in stored for discard in item.discards])
         await self._tokens.revoke_hashes([token_hash for item in stored for token_hash in item.revoked_token_hashes])
-        await self._node.disk.finish_recovery(generation, report.recovery_count if report else 0)
+        await self._node.disk.finish_recovery(generation, stored[0].recovery_count if stored else 0)
 
     async def _restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
         """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""

@@ -61,7 +61,7 @@ class Sessions:
 
     def get_session(self, request: SessionRequest[Any]) -> tuple[Cursor, Session]:
         """Return the cursor and session of `request`, if it is from the process that owns the agent name."""
-        self._node.check_ready()
+        self._node.check_not_recovering()
         cursor = self._cursors.get_or_create(request.agent)
         self._check_not_fenced(cursor, request.session)
         session = cursor.session if cursor.session and cursor.session.id == request.session else None
@@ -84,7 +84,7 @@ class Sessions:
             cursor = self._cursors.get_or_create(request.agent)
             if cursor.session is None or cursor.session.id != request.session:  # Otherwise, this is a retry.
                 cursor = await self._open_session(cursor, request)
-                self._node.check_ready()
+                self._node.check_not_recovering()
                 with self._reserve_name(request.agent):
                     await self._cursors.save([cursor])
             return self._export_checkpoint(cursor.agent, cursor.committed)

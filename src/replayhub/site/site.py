@@ -1,7 +1,7 @@
 """Assembles a site node from its parts, and states what agents may call."""
 
 import contextlib
-from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -34,7 +34,7 @@ from replayhub.site.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLO
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, reader, safety, status
-from replayhub.transport.messages.base import Request, Upload, UploadResult
+from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
@@ -92,18 +92,18 @@ class Site(Node):
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self.handle_corruption_report),
-            agent.GetDiskGeneration: Route(AGENTS, self.sessions.handle_get_generation),
+            agent.GetDiskGeneration: self._create_offline_route(self.sessions.handle_get_generation),
             agent.GetInitialCheckpoint: Route(AGENTS, self.sessions.handle_get_initial_checkpoint),
-            agent.OpenAgent: Route(AGENTS, self.sessions.handle_open),
-            agent.Pull: Route(AGENTS, self.deliverer.handle_pull),
-            agent.CountPending: Route(AGENTS, self.deliverer.handle_count_pending),
-            agent.CreateCheckpoint: Route(AGENTS, self.sessions.handle_create_checkpoint),
-            agent.Commit: Route(AGENTS, self.sessions.handle_commit),
-            agent.RejectSegment: Route(AGENTS, self.sessions.handle_reject),
-            agent.GetReceipts: Route(AGENTS, self.outbox.handle_get_receipts),
-            agent.Flush: Route(AGENTS, self.outbox.handle_flush),
+            agent.OpenAgent: self._create_offline_route(self.sessions.handle_open),
+            agent.Pull: self._create_offline_route(self.deliverer.handle_pull),
+            agent.CountPending: self._create_offline_route(self.deliverer.handle_count_pending),
+            agent.CreateCheckpoint: self._create_offline_route(self.sessions.handle_create_checkpoint),
+            agent.Commit: self._create_offline_route(self.sessions.handle_commit),
+            agent.RejectSegment: self._create_offline_route(self.sessions.handle_reject),
+            agent.GetReceipts: self._create_offline_route(self.outbox.handle_get_receipts),
+            agent.Flush: self._create_offline_route(self.outbox.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
-            safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
+            safety.ListSchemas: self._create_offline_route(self._handle_list_schemas),
             safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.AcknowledgeLosses: Route(AGENTS, self.outbox.handle_acknowledge_losses),
@@ -115,11 +115,26 @@ class Site(Node):
             status.GetStatus: Route(AGENTS, self._handle_get_status, needs_readiness=False),
         }
 
+    def _create_offline_route(self, handle: Callable[[Principal, Any], Awaitable[Any]]) -> Route:
+        """Return a route that agents can use before any hub has answered. It must not list or hand over a segment."""
+
+        async def handle_unless_recovering(principal: Principal, request: Request[Any]) -> Any:
+            self.check_not_recovering()
+            return await handle(principal, request)
+
+        return Route(AGENTS, handle_unless_recovering, needs_readiness=False)
+
+    async def handle_request(self, principal: Principal, request: Request[R]) -> R:
+        if not isinstance(request, Ping | status.GetStatus):
+            await self.rollback_check.wait_for_first_attempt()
+        return await super().handle_request(principal, request)
+
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
         return [
             self.links.run_for_each(self.mirror.maintain_link),
             self.links.run_for_each(self.lost_segments.follow_hub),
             repeat_forever(Reuploader(self, self.lost_segments, self.outbox).reupload_cached),
+            self.rollback_check.run(lambda link: self.mirror.rank_hubs()[:1] == [link]),
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
@@ -150,6 +165,8 @@ class Site(Node):
         if self.disk.is_recovering:
             awaited_names = ", ".join(self.recovery.list_awaited_hubs()) or "none"
             return f"is recovering, and must catch up with all hubs but one. Outstanding: {awaited_names}"
+        if not self.rollback_check.is_complete:
+            return "is starting, and has yet to ask a hub whether its disk was rolled back"
         return None
 
     def get_hub_state(self) -> None:
@@ -171,6 +188,7 @@ class Site(Node):
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
+        await self.rollback_check.wait_for_first_attempt()
         self.agent_tokens.check_write_access()
         async with (
             self.publish_pool.admit(upload.agent),
@@ -180,6 +198,7 @@ class Site(Node):
 
     @contextlib.asynccontextmanager
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
+        await self.rollback_check.wait_for_first_attempt()
         self.check_ready()
         opening = self.open_segment_file(segment_id, may_fetch=True)
         async with self.read_pool.admit(principal.name), self.verify_on_disk_error(segment_id), opening as source:

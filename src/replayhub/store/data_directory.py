@@ -1,38 +1,27 @@
-"""A node's `data/` directory: its lock, and the evidence that it is not an older copy (R12, R16).
-
-`identity` is an empty file whose inode number and change time no file-level copy can preserve. `marker` records both,
-and the database's commit count. It is rewritten after each commit, so a tool that restores only changed files restores
-it too, which leaves its change time later than its modification time, or than the time that it records.
-"""
+"""A node's `data/` directory: its lock, its marker, and the files beside the database."""
 
 import contextlib
 import fcntl
 import io
-import math
 import os
 import shutil
-import struct
-import time
 from pathlib import Path
 
 from replayhub.errors import ConfigurationError
-from replayhub.store.disk import sync_path
+from replayhub.store.marker import Marker
 
-MARKER_VERSION = 1
-MAX_MARKER_WRITE_SECONDS = 1.0
 RESERVE_FILE_BYTES = 24 * 1024 * 1024
 
 _WATCHED_NAMES = ("catalog.db", "catalog.db-wal", "segments/tmp", "cache/tmp")
-_MARKER = struct.Struct("<QQQQd")  # Version, inode number, change time in nanoseconds, commit count, write time.
 
 
 def initialize_data_directory(path: Path, *, needs_recovery: bool = False) -> None:
     """Create a node's data directory. With `needs_recovery`, it may exist, and the node starts like a rebuilt one."""
     directory = DataDirectory(path, rebuild=True)
     if needs_recovery:
-        directory.mark_stale()
+        directory.marker.mark_stale()
     else:
-        directory.record_commit(0)
+        directory.marker.record_commit(0)
     directory.close()
 
 
@@ -52,16 +41,13 @@ class DataDirectory:
         except BlockingIOError:
             self._identity.close()
             raise ConfigurationError(f"Another process is using the data directory {path}. Stop it first.") from None
-        status = os.fstat(self._identity.fileno())
-        self._fingerprint = (MARKER_VERSION, status.st_ino, status.st_ctime_ns)
-        self._marker = self._open_file("marker")
-        self._marker_sync_time = -math.inf
+        self.marker = Marker(path, self._identity.fileno())
 
     def _open_file(self, name: str) -> io.FileIO:
         return io.FileIO(os.open(self.path / name, os.O_RDWR | os.O_CREAT, 0o600), "r+")
 
     def close(self) -> None:
-        self._marker.close()
+        self.marker.flush()
         self._identity.close()
 
     def list_inodes(self) -> list[int | None]:
@@ -78,37 +64,9 @@ class DataDirectory:
         if self._get_inode("identity") != os.fstat(self._identity.fileno()).st_ino:
             raise ConfigurationError(f"The data directory {self.path} was deleted or replaced. Start the node again.")
 
-    def is_stale(self, commit_count: int) -> bool:
-        """Return whether a database with `commit_count` commits may lack something that this node acknowledged."""
-        content = os.pread(self._marker.fileno(), _MARKER.size, 0)
-        status = os.fstat(self._marker.fileno())
-        if len(content) != _MARKER.size or status.st_mtime_ns != status.st_ctime_ns:
-            return True
-        *fingerprint, recorded_count, write_time = _MARKER.unpack(content)
-        # A power loss can keep a write's change time without its content, so only a change since the boot counts.
-        boot_time = time.clock_gettime(time.CLOCK_REALTIME) - time.clock_gettime(time.CLOCK_BOOTTIME)
-        is_rewritten = status.st_ctime > max(boot_time, write_time + MAX_MARKER_WRITE_SECONDS)
-        return is_rewritten or tuple(fingerprint) != self._fingerprint or recorded_count > commit_count
-
-    def record_commit(self, commit_count: int) -> None:
-        """Declare the directory current. A stale node's first commit states that it is recovering, so that survives."""
-        content = _MARKER.pack(*self._fingerprint, commit_count, time.clock_gettime(time.CLOCK_REALTIME))
-        os.pwrite(self._marker.fileno(), content, 0)
-        # A lost count raises no false alarm, and neither does a lost time while the synced one is this recent.
-        if (now := time.monotonic()) - self._marker_sync_time > MAX_MARKER_WRITE_SECONDS / 2:
-            os.fsync(self._marker.fileno())
-            if self._marker_sync_time == -math.inf:
-                sync_path(self.path)
-            self._marker_sync_time = now
-
-    def mark_stale(self) -> None:
-        self._marker.truncate(0)
-        os.fsync(self._marker.fileno())
-        self._marker_sync_time = -math.inf
-
     def quarantine_database(self) -> Path:
         """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
-        self.mark_stale()  # R12, R16: first, so that the node recovers even after a crash between the renames.
+        self.marker.mark_stale()  # R12, R16: first, so that the node recovers even after a crash between the renames.
         for suffix in ("-wal", "-shm", ""):
             with contextlib.suppress(FileNotFoundError):
                 (self.path / f"catalog.db{suffix}").replace(self.path / f"damaged.db{suffix}")
