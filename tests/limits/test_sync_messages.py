@@ -1,19 +1,25 @@
 """A faulty peer, mocked with a stopped hub's token, can neither stop a hub nor make it store malformed records."""
 
 import asyncio
+import contextlib
+import http.server
 import itertools
 import random
+import ssl
+import threading
+import time
 import types
 
 import msgspec
 import pytest
 
 from replayhub import InvalidRequestError
-from replayhub.catalog.records import MAX_SEQUENCE, Add, Dot, Kind, Prune, Run, create_stream_id
+from replayhub.catalog.records import MAX_SEQUENCE, Add, Dot, Kind, Prune, Run, create_stream_id, get_kind
 from replayhub.catalog.settings import ColumnSchema, HubMember, StorageCap, TaskSchema
 from replayhub.catalog.vectors import VectorSummary
+from replayhub.names import parse_address
 from replayhub.node.audit import _fetch_records
-from replayhub.transport.messages.sync import GetRecords, RecordsResponse, Sync
+from replayhub.transport.messages.sync import GetRecords, RecordsResponse, Sync, SyncResponse
 from tests.harness import publish_saved, pull_segments, wait_until
 from tests.limits.mutation import generate_mutations, mutate_bytes
 
@@ -34,11 +40,44 @@ class FaultyPeer:
         hub, peer = network.hubs[0], network.hubs[2]
         self._state = network.create_site_channel(network.sites[0], peer).call(Sync(VectorSummary({}), 0)).hub
         peer.kill()
+        self._served_runs = []
         self.channel = network.create_site_channel(peer, hub)
         self._session = self.channel.call(Sync(VectorSummary({}), 0, sender=self._state)).session
 
     def send_runs(self, *runs):
         self.channel.call(Sync(VectorSummary({}), 0, sender=self._state, runs=list(runs), session=self._session))
+        self._served_runs = [run for run in runs if get_kind(run.stream) == Kind.SETTING]
+        wait_until(lambda: all(map(self.is_stored, self._served_runs)))
+
+    @contextlib.contextmanager
+    def serve_settings(self):
+        """Answer polls at the stopped hub's address, because a hub takes settings only from responses."""
+        peer, node = self, self.network.hubs[2]
+        state = msgspec.structs.replace(self._state, is_ready=False, is_accepting=False)
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["content-length"]))
+                if self.path != "/v1/sync" or not msgspec.msgpack.decode(body, type=Sync).sender:
+                    self.send_error(503)
+                    return
+                time.sleep(0.02)
+                body = encode(SyncResponse(state, peer._served_runs, is_complete=True))
+                self.send_response_only(200)
+                self.send_header("content-type", "application/msgpack")
+                self.send_header("content-length", str(len(body)))
+                self.end_headers()
+                self.wfile.write(body)
+
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(node.directory / "tls.pem", node.directory / "tls.key")
+        with http.server.ThreadingHTTPServer(
+            parse_address(node.channel.url.removeprefix("https://")), Handler
+        ) as server:
+            server.socket = context.wrap_socket(server.socket, server_side=True)
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            yield self
+            server.shutdown()
 
     def is_stored(self, run):
         return bool(self.channel.call(GetRecords([Dot(run.stream, 1)])).bodies)
@@ -46,7 +85,8 @@ class FaultyPeer:
 
 @pytest.fixture
 def peer(start_network):
-    return FaultyPeer(start_network(3, 1))
+    with FaultyPeer(start_network(3, 1)).serve_settings() as peer:
+        yield peer
 
 
 def test_a_malformed_record_refuses_its_whole_message(peer):

@@ -1,5 +1,7 @@
 """Writes results to standard output, and progress and questions to standard error."""
 
+import json
+import re
 import sys
 import threading
 import time
@@ -36,7 +38,8 @@ def format_timestamp(unix_seconds: float) -> str:
 
 
 def format_json(value: object) -> str:
-    return msgspec.json.encode(value, enc_hook=click.format_filename).decode()  # The hook encodes paths.
+    text = msgspec.json.encode(value, enc_hook=click.format_filename).decode()  # The hook encodes paths.
+    return re.sub("[^ -~]", lambda match: match[0] if match[0].isprintable() else json.dumps(match[0])[1:-1], text)
 
 
 def print_result(value: object, text: str, *, as_json: bool) -> None:

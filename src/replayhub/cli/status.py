@@ -109,7 +109,7 @@ def generate_agent_rows(status: NetworkStatus) -> Iterator[Row]:
     for site in status.sites:
         for agent in site.agents:
             age = format_age(agent.last_pull_time, status.time)
-            yield f"{site.name}/{agent.name}", age, agent.backlog_count, agent.uncommitted_count, len(agent.rejections)
+            yield f"{site.name}/{agent.name}", age, agent.backlog_count, agent.uncommitted_count, agent.rejection_count
 
 
 def _generate_rejection_rows(status: NetworkStatus) -> Iterator[Row]:

@@ -153,6 +153,12 @@ def _check_site(site: SiteStatus) -> Iterator[Finding]:
         "error" if site.is_link_too_slow else "ok", "bandwidth", site.name, describe_link(site), SLOW_LINK_REMEDY
     )
     yield from (Finding("error", "outbox", *problem) for problem in find_outbox_problems(site))
+    if site.mirror_error:
+        remedy = (
+            "Check the named hub's log, or remove unused agents. "
+            "If another process has used its token, run 'replayhub site reissue'."
+        )
+        yield Finding("error", "state", site.name, f"It cannot mirror its cursors. {site.mirror_error}", remedy)
     if site.held_count:
         detail = f"A schema holds back {format_count(site.held_count, 'segment')}."
         yield Finding(

@@ -118,6 +118,8 @@ def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
     yield from _find_node_problems(site)
     yield from _find_disk_problems(site)
     yield from map(str, find_outbox_problems(site))
+    if site.mirror_error:
+        yield f"{site.name} cannot mirror its cursors. {site.mirror_error}"
     if site.held_count:
         yield f"{site.name} holds segments that match no schema: {site.held_count:,}. See 'replayhub outbox list'."
     if site.is_link_too_slow and site.prefetch_backlog_count:

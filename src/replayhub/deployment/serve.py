@@ -159,6 +159,7 @@ class _NodeProcess:
 
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(signal_number, request_stop)
+        loop.add_signal_handler(signal.SIGHUP, logger.info, "Ignored SIGHUP. A restart applies a new configuration.")
 
         def handle_parent_exit() -> None:
             loop.remove_reader(sys.stdin)

@@ -10,7 +10,7 @@ from replayhub.catalog.database import Transaction
 from replayhub.catalog.dot_sets import DotSet
 from replayhub.catalog.settings import Credential, SiteRegistration
 from replayhub.concurrency import KeyedLock
-from replayhub.errors import LimitExceededError, PermissionDeniedError
+from replayhub.errors import ConflictError, LimitExceededError, PermissionDeniedError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.learned_sets import LearnedSets
 from replayhub.node.base import Node
@@ -80,6 +80,9 @@ class SiteReports:
             previous = self._get_valid_summary(principal.name)
             if previous is None or request.report.version >= previous.version:
                 await self._store_report(_StoredReport(**asdict(request.report), root_hash=root_hash))
+            elif request.report.recovery_count < previous.version[0]:
+                previous.status.mirror_error = f"{self._node.name} holds a report from a later recovery of this site."
+                raise ConflictError(previous.status.mirror_error)
         return previous.disk if previous else None
 
     async def _store_report(self, report: _StoredReport) -> None:

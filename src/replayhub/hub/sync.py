@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from replayhub.catalog.delta import read_delta
 from replayhub.catalog.records import Kind, get_kind
+from replayhub.catalog.validation import validate_run
 from replayhub.catalog.vectors import Heads, covers
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
 from replayhub.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
@@ -86,6 +87,8 @@ class HubSync:
             # R12: whatever an earlier process of this peer sent is either committed now or will be ignored.
             await self._node.database.wait_for_writes()
         elif self.has_synced() and not self._node.follower.is_sealed:
+            for run in request.runs:
+                validate_run(run)
             # The token may be of a hub whose removal has not arrived yet. So settings, which grant access, come only
             # in responses: from a member's address, under its certificate.
             await self._catalog.merge_runs([run for run in request.runs if get_kind(run.stream) != Kind.SETTING])

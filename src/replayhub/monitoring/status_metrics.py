@@ -62,7 +62,7 @@ def generate_samples(status: HubStatus | SiteStatus, now: float) -> Iterator[Sam
         for agent in status.agents:
             agent_labels = labels | {"agent": agent.name}
             yield Sample("agent_backlog_segments", agent.backlog_count, agent_labels)
-            yield Sample("agent_rejected_segments", len(agent.rejections), agent_labels)
+            yield Sample("agent_rejected_segments", agent.rejection_count, agent_labels)
             yield Sample("agent_last_pull_timestamp_seconds", agent.last_pull_time, agent_labels)
 
 

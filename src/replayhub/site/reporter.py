@@ -6,7 +6,7 @@ import math
 from collections.abc import Callable
 
 from replayhub.concurrency import gather_all, get_time
-from replayhub.errors import ReplayHubError
+from replayhub.errors import ConflictError, ReplayHubError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agent_tokens import AgentTokens
@@ -104,6 +104,13 @@ class Reporter:
     async def _store_report(self, link: HubLink, report: SiteReport, timeout_seconds: float) -> None:
         previous_disk = await link.channel.call(StoreSiteReport(report), timeout_seconds)
         await self._node.disk.check_witness(previous_disk, link.name)
+        disk = self._node.disk.get_version()
+        if (
+            previous_disk
+            and previous_disk.generation == disk.generation
+            and previous_disk.commit_count > disk.commit_count
+        ):
+            raise ConflictError("It holds one from a later state of this disk.")
 
     async def _create_report(self) -> SiteReport:
         node = self._node

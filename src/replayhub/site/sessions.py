@@ -35,12 +35,11 @@ from replayhub.transport.messages.agent import (
 )
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.safety import RemoveAgent
+from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_COUNT
 from replayhub.transport.service import Principal
 
 CHECKPOINT_VERSION = 1
 FENCED_SESSION_COUNT = 8
-MAX_AGENT_COUNT = 1000
-MAX_REJECTION_COUNT = 1000
 
 
 def _list_ended_sessions(cursor: Cursor) -> tuple[str, ...]:

@@ -40,6 +40,7 @@ from replayhub.transport.messages.sync import Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
 
 AGENTS: tuple[Role, ...] = ("agent",)
+MAX_STATUS_REASON_BYTES = 4 * 1024 * 1024
 RECENT_SEGMENT_SECONDS = 120.0  # Until then, every hub probably has a segment in its cache, for its own sites.
 
 
@@ -247,6 +248,7 @@ class Site(Node):
             download_bytes_per_second=min(filter(None, rates), default=None),
             oldest_queued_time=min((entry.time for entry in self.outbox.entries.values()), default=None),
             prefetch_backlog_count=len(self.prefetcher.queue),
+            mirror_error=self.reporter.get_mirror_error(),
             downloaded_bytes=self.fetcher.downloaded_bytes,
             agents=[self._get_agent_status(cursor) for _, cursor in sorted(self.cursors.by_agent.items())],
         )
@@ -259,4 +261,4 @@ class Site(Node):
             uncommitted_count=delivered.difference_cardinality(cursor.committed.get_scanned()),
             last_pull_time=cursor.last_pull_time,
             rejections=cursor.rejections,
-        )
+        ).limit_reasons(MAX_STATUS_REASON_BYTES // len(self.cursors.by_agent))

@@ -13,6 +13,7 @@ from granian.rsgi import Scope
 
 from replayhub.concurrency import Signal, cancel_tasks
 from replayhub.errors import (
+    AuthenticationError,
     InvalidRequestError,
     NotFoundError,
     RangeNotSatisfiableError,
@@ -30,7 +31,9 @@ from replayhub.transport.messages.base import (
     Upload,
     get_request_path,
 )
-from replayhub.transport.request_limits import RequestLimiter
+from replayhub.transport.messages.replication import MAX_REPORT_BYTES, StoreSiteReport
+from replayhub.transport.refusal_log import RefusalLog
+from replayhub.transport.request_limits import RequestLimiter, check_message_size
 from replayhub.transport.service import Service
 
 logger = logging.getLogger(__name__)
@@ -60,6 +63,7 @@ class Application:
         self.connections = ConnectionLimiter()
         self._metrics = metrics
         self._limiter = RequestLimiter()
+        self._refusal_log = RefusalLog()
         self._service = service
         self._request_types = {get_request_path(request_type): request_type for request_type in service.routes}
         self._request_tasks: set[asyncio.Task[Any] | None] = set()
@@ -110,6 +114,8 @@ class Application:
             self._identify_connection(exchange)
             await self._dispatch_request(exchange)
         except ReplayHubError as error:
+            if isinstance(error, AuthenticationError):
+                self._refusal_log.record_refusal(scope.client, error)
             exchange.send_error(error)
         except Exception:
             logger.exception("Unexpected error in %s %r", scope.method, scope.path)
@@ -133,6 +139,8 @@ class Application:
             exchange.route = path.rpartition("/")[2]
             principal = self._service.authenticate(exchange.get_token())
             principal.require_role(*self._service.routes[request_type].roles)  # Before the body is read.
+            if request_type is StoreSiteReport:  # It is the only message that is stored whole.
+                check_message_size(exchange.get_max_message_size(), MAX_REPORT_BYTES)
             with self._limiter.admit_message(principal.name, exchange.get_max_message_size()):
                 request = await exchange.read_message(request_type)
                 self._service.authenticate(exchange.get_token())  # It may have been revoked while the body arrived.
@@ -150,7 +158,7 @@ class Application:
             exchange.route = "upload" if path.startswith(SEGMENTS_PATH) else "second-copy"
             with self._track_transfer():
                 await self._receive_segment(exchange, validate_segment_id(path.split("/", 3)[3]))
-        elif method == "GET" and path in {"/healthz", "/readyz"}:
+        elif method in {"GET", "HEAD"} and path in {"/healthz", "/readyz"}:
             if path == "/readyz":
                 self._check_not_draining()
                 self._service.check_ready()

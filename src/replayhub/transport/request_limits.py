@@ -12,9 +12,9 @@ MAX_CLIENT_REQUEST_COUNT = 2048  # A site's agents, at most 1000, share one toke
 RETRY_AFTER_SECONDS = 0.5
 
 
-def check_message_size(size: int) -> None:
-    if size > MAX_MESSAGE_BYTES:
-        raise LimitExceededError(f"The request body exceeds the limit of {MAX_MESSAGE_BYTES} bytes.")
+def check_message_size(size: int, limit_bytes: int = MAX_MESSAGE_BYTES) -> None:
+    if size > limit_bytes:
+        raise LimitExceededError(f"The request body exceeds the limit of {limit_bytes} bytes.")
 
 
 class RequestLimiter:

@@ -22,7 +22,7 @@ Timestamp = Annotated[float, msgspec.Meta(ge=0, le=1e12)]  # Excludes NaN and in
 class LinkStatus(msgspec.Struct):
     """One node's view of a hub."""
 
-    name: str
+    name: Name
     url: str
     is_up: bool
     error: str | None
