@@ -58,11 +58,14 @@ class FaultyPeer:
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
                 body = self.rfile.read(int(self.headers["content-length"]))
-                if self.path != "/v1/sync" or not msgspec.msgpack.decode(body, type=Sync).sender:
+                if self.path == "/v1/ping":
+                    body = encode({})
+                elif self.path == "/v1/sync" and msgspec.msgpack.decode(body, type=Sync).sender:
+                    time.sleep(0.02)
+                    body = encode(SyncResponse(state, peer._served_runs, is_complete=True))
+                else:
                     self.send_error(503)
                     return
-                time.sleep(0.02)
-                body = encode(SyncResponse(state, peer._served_runs, is_complete=True))
                 self.send_response_only(200)
                 self.send_header("content-type", "application/msgpack")
                 self.send_header("content-length", str(len(body)))

@@ -1,15 +1,20 @@
 """A site's report has a bounded size and cost, and is void once its credential is."""
 
+import asyncio
+import contextlib
 import zlib
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from replayhub.catalog.database import Database
+from replayhub.concurrency import cancel_tasks, run_in_thread
 from replayhub.errors import InvalidRequestError, LimitExceededError
+from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.transport.messages.replication import MAX_REPORT_BYTES, GetSiteReport, StoreSiteReport
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_COUNT, AgentStatus, LinkStatus
-from tests.harness import get_sorted_ids, publish_saved, pull_segments, run_cli, wait_until
+from tests.harness import create_arrays, get_sorted_ids, publish_saved, pull_segments, run_cli, wait_until
 from tests.harness.access import is_token_accepted, read_token, run_join
 
 
@@ -21,6 +26,13 @@ def fetch_report(network, agent_name):
 def store_report(network, report):
     for hub in network.hubs:
         network.create_site_channel(network.sites[0], hub).call(StoreSiteReport(report))
+
+
+async def write_cursors(site, cursors):
+    with contextlib.closing(Database(site.data_path / "catalog.db", run_in_thread)) as database:
+        store, task = CursorStore(database), asyncio.create_task(database.run())
+        await store.save(cursors)
+        await cancel_tasks([task])
 
 
 def test_report_of_a_reissued_credential_is_neither_adopted_nor_preferred(start_network):
@@ -51,13 +63,10 @@ def test_cursors_are_mirrored_when_the_rejections_exceed_a_message(start_network
     site = network.sites[0]
     rejected_id, accepted_id = publish_saved(network.open_agent("writer"), 2)
     network.wait_until_listed([rejected_id, accepted_id])
-    for index in range(9):
-        network.open_agent(f"agent-{index}").close()
     rejected_ids = [rejected_id, *(f"{index:064x}" for index in range(MAX_REJECTION_COUNT - 1))]
-    for name, data in site.execute_sql("SELECT agent, details FROM cursors WHERE agent != 'writer'"):
-        details = msgspec.msgpack.decode(data)
-        details[2] = dict.fromkeys(rejected_ids, "\U0001f9ea" * 500)  # Instead of 9,000 durable requests.
-        site.execute_sql("UPDATE cursors SET details = ? WHERE agent = ?", msgspec.msgpack.encode(details), name)
+    rejections = dict.fromkeys(rejected_ids, "\U0001f9ea" * 500)
+    site.stop()
+    asyncio.run(write_cursors(site, [Cursor(f"agent-{index}", rejections=rejections) for index in range(9)]))
     site.restart()
 
     network.open_agent("latest")
@@ -77,8 +86,9 @@ def test_highly_compressed_cursors_do_not_stop_a_capped_hub(start_network):
     store_report(network, replace(report, status=status, committed_cursors=cursors, recovery_count=9))
     network.hubs[0].restart()
 
-    publish_saved(writer, 45, size_bytes=50_000)
-    wait_until(lambda: network.hubs[0].get_status().segment_count < 45)
+    for _ in range(45):
+        writer.publish(create_arrays(50_000), task="liver")
+    wait_until(writer.list_pruned)
     network.run_admin_cli("site", "revoke", "site-1", "--yes")
 
 

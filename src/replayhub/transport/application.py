@@ -33,7 +33,7 @@ from replayhub.transport.messages.base import (
 )
 from replayhub.transport.messages.replication import MAX_REPORT_BYTES, StoreSiteReport
 from replayhub.transport.refusal_log import RefusalLog
-from replayhub.transport.request_limits import RequestLimiter, check_message_size
+from replayhub.transport.request_limits import MAX_MESSAGE_BYTES, RequestLimiter
 from replayhub.transport.service import Service
 
 logger = logging.getLogger(__name__)
@@ -139,10 +139,9 @@ class Application:
             exchange.route = path.rpartition("/")[2]
             principal = self._service.authenticate(exchange.get_token())
             principal.require_role(*self._service.routes[request_type].roles)  # Before the body is read.
-            if request_type is StoreSiteReport:  # It is the only message that is stored whole.
-                check_message_size(exchange.get_max_message_size(), MAX_REPORT_BYTES)
+            limit_bytes = MAX_REPORT_BYTES if request_type is StoreSiteReport else MAX_MESSAGE_BYTES
             with self._limiter.admit_message(principal.name, exchange.get_max_message_size()):
-                request = await exchange.read_message(request_type)
+                request = await exchange.read_message(request_type, limit_bytes)
                 self._service.authenticate(exchange.get_token())  # It may have been revoked while the body arrived.
                 response = await self._service.handle_request(principal, request)
                 if principal.role == "site":  # It may have been suspended while its poll was open.

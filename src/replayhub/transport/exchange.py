@@ -63,11 +63,11 @@ class Exchange:
     def get_max_message_size(self) -> int:
         return MAX_MESSAGE_BYTES if math.isinf(self._body.unread_bytes) else int(self._body.unread_bytes)
 
-    async def read_message(self, message_type: type[Any]) -> Any:
+    async def read_message(self, message_type: type[Any], limit_bytes: int) -> Any:
         body = bytearray()
         async for chunks in self.read_batches():
             body += b"".join(chunks)
-            check_message_size(len(body))
+            check_message_size(len(body), limit_bytes)
         try:
             if self.scope.headers.get("content-type") == MSGPACK_TYPE:
                 return msgspec.msgpack.decode(body, type=message_type)
