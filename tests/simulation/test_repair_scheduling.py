@@ -68,6 +68,38 @@ def test_single_copies_are_restored_while_evictions_wait_for_a_slow_disk():
     run_script(run_scenario, hub_count=4, site_count=1)
 
 
+def test_evictions_finish_although_a_voucher_cannot_hash_a_full_batch_in_time():
+    async def run_scenario(world):
+        for hub in world.hubs:
+
+            async def vouch_slowly(requested_ids, vouch_for_replicas=hub.node.replicas.vouch_for_replicas):
+                await asyncio.sleep(11 * len(requested_ids))
+                return await vouch_for_replicas(requested_ids)
+
+            hub.node.replicas.vouch_for_replicas = vouch_slowly
+        await world.save_segments(20)  # Returns once no segment has a surplus copy.
+        assert world.counts["R6: surplus evicted"] > 3
+
+    run_script(run_scenario, site_count=1)
+
+
+def test_hub_cache_restores_a_segment_whose_holders_were_both_wiped():
+    async def run_scenario(world):
+        await world.save_segments(10)
+        await asyncio.sleep(10)
+        site = world.sites[0]
+        segment_id = min(world.machines[site.node.options.preferred_hub].disk.cache.names)
+        site.crash()
+        for hub in world.list_holders(segment_id):
+            hub.replace_disk()
+            hub.start()
+        world.oracle.has_unrepaired_loss = True
+
+        await world.wait_until(lambda: world.oracle.count_copies(segment_id) == 2)
+
+    run_script(run_scenario, site_count=1)
+
+
 def test_segments_with_the_fewest_copies_are_acquired_first(monkeypatch):
     monkeypatch.setattr(restoration, "ACQUISITION_BATCH_SIZE", 1)
 

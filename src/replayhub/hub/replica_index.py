@@ -1,7 +1,7 @@
 """The table of this hub's replicas, which is also the queue of work on them."""
 
 import enum
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
@@ -15,7 +15,6 @@ SMALL_BACKLOG_RETRY_SECONDS = 10.0
 RETRIES_PER_SECOND = 100.0
 FIRST_RETRIES_PER_SECOND = 1000.0
 BATCHING_DELAY_SECONDS = 0.1
-HASH_BATCH_BYTES = 512 * 1024 * 1024
 PRIORITY_STEP_SECONDS = 1e8  # Each missing copy makes a row due this much earlier, ahead of any backlog.
 
 # The values of `partner` that are not hub names.
@@ -79,19 +78,6 @@ class ReplicaGroup(NamedTuple):
     partner_generation: int
     replica_count: int
     byte_count: int
-
-
-def split_by_size(replicas: list[Replica]) -> Iterator[list[str]]:
-    """Yield batches of IDs that a hub can hash well within the timeout of one request."""
-    batch, batch_bytes = [], 0
-    for replica in replicas:
-        batch.append(replica.id)
-        batch_bytes += replica.size
-        if batch_bytes >= HASH_BATCH_BYTES:
-            yield batch
-            batch, batch_bytes = [], 0
-    if batch:
-        yield batch
 
 
 class ReplicaIndex:
