@@ -1,5 +1,5 @@
 """Restores as many replicas at a time during uploads as otherwise. See journal/repair.md."""
 
-from replayhub.hub import repair
+from replayhub.hub import restoration
 
-repair.ACQUISITION_CONCURRENCY_DURING_UPLOADS = repair.ACQUISITION_CONCURRENCY
+restoration.ACQUISITION_CONCURRENCY_DURING_UPLOADS = restoration.ACQUISITION_CONCURRENCY

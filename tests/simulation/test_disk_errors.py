@@ -121,6 +121,7 @@ def test_last_copy_survives_a_transient_read_error(unreadable_inodes):
 def test_two_unreadable_replicas_are_retried_with_back_off(unreadable_inodes):
     async def run_scenario(world):
         (segment_id,) = await world.save_segments(1)
+        world.partition_machines(world.sites)  # Their cached copies would end the retries.
         unreadable_inodes.update(hub.disk.durable.names[segment_id] for hub in world.hubs)
         await world.create_channel(world.hubs[0]).call(ScrubReplicas())
         index = world.hubs[0].node.replicas.index
