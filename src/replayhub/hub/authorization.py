@@ -26,7 +26,7 @@ def authorize_setting(setting: Setting, settings: Settings, create_nonce: Callab
     principal = _principal.get()
     if principal is None or principal.role != "operator":
         return setting
-    TokenIndex(settings).get_credential(principal.token_hash)
+    TokenIndex(settings).get_credential(principal.token_hash)  # It may have been replaced while the handler waited.
     if isinstance(setting, SiteAccess) or (isinstance(setting, Credential) and setting.role != "operator"):
         return msgspec.structs.replace(setting, authorization=Authorization(principal.token_hash, create_nonce()))
     return setting
