@@ -101,11 +101,15 @@ def test_hub_recovers_from_a_backup_that_lists_only_removed_peers(start_runbook)
 def test_old_segments_are_pruned_and_a_cap_is_set(create_network, tmp_path):
     network = create_network(2, 1)
     runbook = Runbook(network, tmp_path / "operator")
-    for hub in network.hubs:
-        hub.set_clock_offset(-100 * 86_400)
+    for node in network.nodes.values():
+        node.set_clock_offset(-100 * 86_400)
     network.start_nodes()
     writer = network.open_agent("writer")
     [old_id], kept_ids = publish_saved(writer, task="liver"), publish_saved(writer, task="spleen")
+    for node in network.nodes.values():
+        node.stop()
+        node.set_clock_offset(0)
+    network.start_nodes()
 
     runbook.run_section("free-a-full-disk")
 

@@ -30,10 +30,12 @@ class HubMember(Setting, frozen=True, kw_only=True):
     url: str
     state: Literal["active", "leaving", "removed"] = "active"
     capacity_bytes: int | None = None
+    successors: tuple[str, ...] = ()  # The hubs that were to remain when its removal was checked.
+    cancellation_count: int = 0  # Of its drains.
 
     @property
     def finality(self) -> int:
-        return ("active", "leaving", "removed").index(self.state)
+        return 2**64 if self.state == "removed" else 2 * self.cancellation_count + (self.state == "leaving")
 
 
 class StorageCap(Setting, frozen=True, kw_only=True):

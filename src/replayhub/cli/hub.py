@@ -75,6 +75,7 @@ def add_hub(
 @_name_argument
 @options.kit_option
 @click.option("--dead", "is_dead", is_flag=True, help="The hub is lost: remove it at once, without draining.")
+@click.option("--abandon-last-copies", is_flag=True, help="With --dead, proceed even if it may hold a last copy.")
 @options.reason_option
 @options.allow_shrink_option
 @options.yes_option
@@ -85,6 +86,7 @@ def remove_hub(
     name: str,
     kit_path: Path,
     is_dead: bool,
+    abandon_last_copies: bool,
     reason: str,
     allow_shrink: bool,
     is_confirmed: bool,
@@ -98,9 +100,11 @@ def remove_hub(
     from replayhub.client.network import NetworkClient
     from replayhub.deployment import membership
 
+    if abandon_last_copies and not is_dead:
+        raise click.UsageError("--abandon-last-copies needs --dead. A drain abandons nothing.")
     client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
     if not membership.is_removed(client, name):
-        request = RemoveHub(name, is_dead, reason, allow_shrink)
+        request = RemoveHub(name, is_dead, reason, allow_shrink, abandon_last_copies)
         membership.check_removal(client, request)
         if not is_confirmed:
             action = f"Remove {name} and abandon its replicas" if is_dead else f"Drain and remove {name}"
@@ -110,6 +114,48 @@ def remove_hub(
     membership.update_admin_kit(client, kit_path)
     next_step = "'replayhub verify' shows when two copies are restored." if is_dead else "Its process can be stopped."
     print_result({"name": name, "state": "removed"}, f"{name} is removed. {next_step}", as_json=as_json)
+
+
+@command.command("cancel-drain")
+@_name_argument
+@options.kit_option
+@options.reason_option
+@options.json_option
+def cancel_drain(name: str, kit_path: Path, reason: str, as_json: bool) -> None:
+    """Make a leaving hub a full member again."""
+    from replayhub.client.network import NetworkClient
+    from replayhub.deployment import membership
+
+    membership.cancel_drain(NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS), name, reason)
+    print_result({"name": name, "state": "active"}, f"{name} is an active member.", as_json=as_json)
+
+
+@command.command("import")
+@click.argument("directory", type=options.DIRECTORY)
+@options.kit_option
+@options.create_timeout_option("60s", "each request")
+@options.json_option
+def import_segments(directory: Path, kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
+    """Bring back segments from a removed hub's directory.
+
+    Uploads the saved segments that no running hub holds, except pruned ones. Changes nothing in DIRECTORY, and is safe
+    to run again. Exits with 1 if one could not be imported.
+    """
+    from replayhub.client.network import NetworkClient
+    from replayhub.deployment import disk_import
+    from replayhub.deployment.config import NodeDirectory
+
+    client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
+    with Progress() as progress:
+        result = disk_import.import_segments(client, NodeDirectory(directory), progress.show_message)
+    summary = (
+        f"Imported {format_count(result.imported_count, 'segment')}. Skipped {result.present_count:,} that a hub "
+        f"holds, {result.pruned_count:,} pruned and {result.unsaved_count:,} never saved."
+    )
+    failures = [f"Cannot import {segment_id}: {error}" for segment_id, error in result.errors.items()]
+    print_result(result, "\n".join([summary, *failures]), as_json=as_json)
+    if failures:
+        raise SystemExit(1)
 
 
 @command.command("refresh")

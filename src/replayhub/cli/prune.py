@@ -11,6 +11,7 @@ import msgspec
 
 from replayhub.cli import options
 from replayhub.cli.output import Progress, print_result, require_confirmation
+from replayhub.client.clocks import compute_prune_cutoff
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, wait_for_propagation
 from replayhub.errors import ConflictError
@@ -19,7 +20,7 @@ from replayhub.transport.messages.admin import Propagation
 from replayhub.transport.messages.status import SegmentFilter
 from replayhub.units import format_count, format_size, parse_duration
 
-_AGE = options.ParsedType("age", lambda text: time.time() - parse_duration(text))
+_AGE = options.ParsedType("age", parse_duration)
 _AGENT = options.create_name_type("agent")
 
 
@@ -35,7 +36,7 @@ _AGENT = options.create_name_type("agent")
     "--since", type=options.TIME, help="Select only segments saved at or after this ISO 8601 time (default UTC)."
 )
 @click.option("--until", type=options.TIME, help="Select only segments saved before this time.")
-@click.option("--older-than", "cutoff_time", type=_AGE, help="Select only segments older than this, as in 30d.")
+@click.option("--older-than", "min_age_seconds", type=_AGE, help="Select only segments older than this, as in 30d.")
 @click.option("--reason", type=options.REASON, help="Recorded permanently, and shown to agents. Required to prune.")
 @click.option("--dry-run", is_flag=True, help="Show the preview and change nothing.")
 @click.option("--expect-count", type=click.IntRange(min=0), help="Do not ask, but fail unless this many are selected.")
@@ -53,7 +54,7 @@ def command(
     agents: tuple[str, ...],
     since: float | None,
     until: float | None,
-    cutoff_time: float | None,
+    min_age_seconds: float | None,
     reason: str | None,
     dry_run: bool,
     expect_count: int | None,
@@ -68,6 +69,7 @@ def command(
     """
     if reason is None and not dry_run:
         raise click.UsageError("Missing option '--reason'. Only --dry-run needs none.")
+    cutoff_time = None if min_age_seconds is None else time.time() - min_age_seconds
     end_time = min((bound for bound in (until, cutoff_time) if bound is not None), default=None)
     if since is not None and end_time is not None and since >= end_time:
         raise click.UsageError("--since must be earlier than --until and --older-than.")
@@ -79,6 +81,7 @@ def command(
     client, progress = NetworkClient.from_admin_kit(kit_path, timeout_seconds), Progress()
     client.check_site_names(sites)
     hub = client.select_ready_hub(hub_name)
+    segment_filter = msgspec.structs.replace(segment_filter, until=compute_prune_cutoff(client, until, min_age_seconds))
     plan = PrunePlan(hub, progress.show_message)
     with progress:
         if explicit_ids is not None and segment_filter == SegmentFilter():

@@ -17,7 +17,7 @@ from replayhub.client.health import (
     describe_single_copies,
 )
 from replayhub.client.network import NetworkClient, describe_state
-from replayhub.client.saving_checks import find_outbox_problems
+from replayhub.client.saving_checks import find_outbox_problems, find_saving_problems
 from replayhub.errors import ReplayHubError
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import Kit
@@ -88,6 +88,8 @@ def diagnose_network(kit: Kit, timeout_seconds: float) -> Iterator[Finding]:
             yield from _check_node(hub)
     for hub in status.hubs:
         yield from _check_copies(hub)
+    yield from (Finding("error", "saving", *problem) for problem in find_saving_problems(status.hubs))
+    yield from (Finding("error", "clock", *problem) for problem in status.clock_problems)
     sites = {site.name: site for site in status.sites}
     for name, report_time in status.site_report_times.items():
         if name in status.suspended_sites:

@@ -5,10 +5,11 @@ from collections.abc import Callable, Iterator
 
 import msgspec
 
+from replayhub.client.clocks import convert_report_times, find_clock_problems
 from replayhub.client.connection import Deadline
 from replayhub.client.fan_out import Outcomes
 from replayhub.client.network import PROBE_TIMEOUT_SECONDS, NetworkClient, describe_state
-from replayhub.client.saving_checks import find_outbox_problems
+from replayhub.client.saving_checks import Problem, find_outbox_problems, find_saving_problems
 from replayhub.errors import UnavailableError
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, ReportedSite, SiteStatus
@@ -29,11 +30,16 @@ class NetworkStatus(msgspec.Struct):
     site_report_times: dict[str, float | None]  # None for a site of which no reachable hub has a report.
     problems: list[str]
     suspended_sites: list[str] = []
+    clock_problems: list[Problem] = []
 
 
 def collect_status(client: NetworkClient) -> NetworkStatus:
+    start_time = time.time()
     hubs, errors = outcomes = client.fetch_statuses()
     now = time.time()
+    clock_problems = list(find_clock_problems(hubs.values(), start_time, now))
+    for hub in hubs.values():
+        convert_report_times(hub, start_time, now)
     reports = [ReportedSite(client.site_status, now)] if client.site_status else []
     reports += sorted((report for hub in hubs.values() for report in hub.sites), key=lambda report: report.time)
     get_state = client.settings.get_access_state
@@ -42,6 +48,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     problems = _list_replication_problems(outcomes)
     problems += [problem for hub in hubs.values() for problem in _find_disk_problems(hub)]
     problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]
+    problems += map(str, [*find_saving_problems(hubs.values()), *clock_problems])
     return NetworkStatus(
         time=now,
         hubs=[msgspec.structs.replace(hub, sites=[]) for hub in hubs.values()],
@@ -49,6 +56,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
         sites=[latest[name].status for name in sorted(latest)],
         site_report_times={name: latest[name].time if name in latest else None for name in site_names},
         problems=problems,
+        clock_problems=clock_problems,
         suspended_sites=[name for name in site_names if get_state(name) == "suspended"],
     )
 

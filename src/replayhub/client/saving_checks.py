@@ -1,10 +1,10 @@
 """Finds what keeps published segments from being saved, for both `status` and `doctor`."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from replayhub.transport.messages.safety import LOSS_REMEDY
-from replayhub.transport.messages.status import SiteStatus
+from replayhub.transport.messages.status import HubStatus, SiteStatus
 from replayhub.units import format_count
 
 
@@ -15,6 +15,18 @@ class Problem(NamedTuple):
 
     def __str__(self) -> str:
         return f"{self.detail} {self.remedy}"
+
+
+def find_saving_problems(hubs: Collection[HubStatus]) -> Iterator[Problem]:
+    """Report that no ready hub among the answering `hubs` can store a segment and also reach a second one that can."""
+    accepting = {hub.name: hub for hub in hubs if hub.is_accepting}
+    first_hubs = [hub for hub in accepting.values() if hub.state == "ready"]
+    if not any(link.is_up and link.name in accepting for hub in first_hubs for link in hub.links):
+        states = [
+            f"{hub.name} is {'full' if hub.state == 'ready' else hub.state}." for hub in hubs if hub not in first_hubs
+        ]
+        detail = " ".join(["Saving has stopped: it needs two connected hubs that accept segments.", *states])
+        yield Problem("hubs", detail, "Start or connect hubs, free space, or run 'replayhub hub cancel-drain'.")
 
 
 def find_outbox_problems(site: SiteStatus) -> Iterator[Problem]:

@@ -16,12 +16,12 @@ from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import HubEntry
 from replayhub.deployment.known_hubs import merge_settings
 from replayhub.deployment.provision import AUTHORITY_KEY_NAME, Network, write_hub_directory, write_kit
-from replayhub.errors import ConfigurationError, ConflictError, UnavailableError, WaitTimeoutError
+from replayhub.errors import ConfigurationError, ConflictError, OverloadedError, UnavailableError, WaitTimeoutError
 from replayhub.names import parse_address
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.store.disk import sync_path
 from replayhub.transport.kit import load_kit
-from replayhub.transport.messages.admin import AddHub, RemoveHub
+from replayhub.transport.messages.admin import AddHub, CancelDrain, RemoveHub
 from replayhub.transport.messages.status import HubStatus
 from replayhub.transport.tokens import create_token, hash_token
 from replayhub.units import format_count, format_size
@@ -129,15 +129,20 @@ def remove_hub(
     client: NetworkClient, request: RemoveHub, timeout_seconds: float, show_progress: Callable[[str], None]
 ) -> None:
     """Return once the hub is no member. Raise WaitTimeoutError if it drains nothing for `timeout_seconds`."""
-    _send_change(client, request)
+    cancellation_count = client.settings.get_all(HubMember)[request.name].cancellation_count
+    _send_change(client, request, show_progress)
     name, deadline, previous_bytes = request.name, Deadline(timeout_seconds), None
     # R13: unless the hub is declared dead, a peer removes it only once it has no replica and two members hold its
     # records. So the removal, and not a count of zero replicas, is the evidence that it may be stopped.
     while not is_removed(client, name):
+        member = client.settings.get_all(HubMember)[name]
+        if member.state == "active" and member.cancellation_count > cancellation_count:
+            raise ConflictError(f"{name} stays a member, because {member.actor} cancelled its drain: {member.reason}.")
         if not deadline.remaining_seconds:
             raise WaitTimeoutError(
                 f"{name} made no progress for {timeout_seconds:g} s, and is still leaving. Keep it running, check "
-                "'replayhub status' for hubs that are full or down, and run this command again."
+                "'replayhub status' for hubs that are full or down, and run this command again, "
+                f"or 'replayhub hub cancel-drain {name}'."
             )
         if not request.is_dead and (status := _find_status(client, name)):
             remainder = f"{format_count(status.replica_count, 'replica')} ({format_size(status.replica_bytes)})"
@@ -148,13 +153,23 @@ def remove_hub(
         client.discover_members()
 
 
+def cancel_drain(client: NetworkClient, name: str, reason: str) -> None:
+    if is_removed(client, name):
+        raise ConflictError(f"{name} is already removed. Run 'replayhub hub add' with a new name.")
+    if _find_status(client, name) is None:
+        raise ConflictError(f"{name} is unreachable, and only a hub itself can cancel its drain. Start it.")
+    client.connect_to_hub(name).send_change(CancelDrain(reason))
+
+
 def update_admin_kit(client: NetworkClient, kit_path: Path) -> None:
     """Store the present members in the kit, so that it still works once all of the original hubs are replaced."""
     if client.urls != client.kit.urls:
         write_kit(kit_path.resolve(), msgspec.structs.replace(client.kit, urls=client.urls))
 
 
-def _send_change(client: NetworkClient, request: AddHub | RemoveHub) -> None:
+def _send_change(
+    client: NetworkClient, request: AddHub | RemoveHub, show_progress: Callable[[str], None] = lambda _message: None
+) -> None:
     """R12: the hub need not be ready, because a recovering hub may be waiting for this very change."""
     hub = client.rank_hubs(excluded_name=request.name)[0]
     if not any(link.is_up for link in hub.links) and len(client.fetch_statuses().results) == 1:
@@ -162,7 +177,14 @@ def _send_change(client: NetworkClient, request: AddHub | RemoveHub) -> None:
             f"Only {hub.name} answers, and a change needs two hubs. Nothing was changed. Start another member. "
             "If its host is lost, prepare a copy of its directory with 'replayhub hub refresh'."
         )
-    client.connect_to_hub(hub.name).send_change(request)
+    while True:
+        try:
+            client.connect_to_hub(hub.name).send_change(request)
+        except OverloadedError as error:  # Nothing is changed yet, and the next request continues the hub's checks.
+            show_progress(str(error))
+            time.sleep(DRAIN_POLL_SECONDS)
+        else:
+            return
 
 
 def _find_status(client: NetworkClient, name: str) -> HubStatus | None:

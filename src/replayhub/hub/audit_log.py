@@ -42,6 +42,8 @@ def _decode_event(stream: int, body: bytes) -> AuditEvent | None:
 def _describe_action(setting: settings.Setting) -> str | None:
     action: str | None
     match setting:
+        case settings.HubMember(state="active") if setting.cancellation_count:
+            action = "hub cancel-drain"
         case settings.HubMember():
             action = _MEMBER_ACTIONS[setting.state]
         case settings.SiteAccess():

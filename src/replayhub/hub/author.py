@@ -11,6 +11,7 @@ from replayhub.catalog.settings import Setting
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
 from replayhub.hub.authorization import authorize_setting
+from replayhub.node.clock import NetworkClock
 from replayhub.node.environment import Environment
 from replayhub.segment.header import SegmentHeader
 from replayhub.transport.messages.base import Upload
@@ -20,9 +21,12 @@ MAX_PRUNE_PAUSE_SECONDS = 0.1
 
 
 class RecordAuthor:
-    def __init__(self, environment: Environment, catalog: Catalog, check_writable: Callable[[], None]) -> None:
+    def __init__(
+        self, environment: Environment, catalog: Catalog, clock: NetworkClock, check_writable: Callable[[], None]
+    ) -> None:
         self._catalog = catalog
         self._create_nonce = environment.create_nonce
+        self._clock = clock
         self._get_wall_time = environment.get_wall_time
         self._check_writable = check_writable
         # R1: the origin exists only in this process, so a restored disk cannot reuse a dot. It enters version vectors
@@ -32,7 +36,7 @@ class RecordAuthor:
     async def publish_add(self, upload: Upload, header: SegmentHeader) -> None:
         """List a segment, unless it is listed. R4: the caller knows of two verified, durable copies."""
         if self._catalog.get_add(upload.id) is None:
-            digest, time = bytes.fromhex(upload.id), self._get_wall_time()
+            digest, time = bytes.fromhex(upload.id), self._clock.get_time()
             add = Add(digest, header.task, header.size, header.row_count, upload.site, upload.agent, time)
             await self._publish_records(Kind.ADD, [add])
             self._catalog.check_not_pruned(upload.id)

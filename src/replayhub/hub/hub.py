@@ -76,7 +76,7 @@ class Hub(Node):
         self.authenticator = Authenticator(
             self.catalog.settings, environment.get_wall_time, accept_expired_tokens=options.accept_expired_tokens
         )
-        self.author = RecordAuthor(environment, self.catalog, self._check_writable)
+        self.author = RecordAuthor(environment, self.catalog, self.clock, self._check_writable)
         self.sync = HubSync(self, self.get_hub_state)
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.moves = MoveQueue(self.replicas)
@@ -97,7 +97,7 @@ class Hub(Node):
         self.retention = retention.Retention(
             self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
         )
-        self.membership = membership.Membership(self, self.author, self.replicas, self.sync)
+        self.membership = membership.Membership(self, self.author, self.replicas, self.sync, self.surveyor)
         create_pool = functools.partial(AdmissionPool, generator=environment.random)
         self.upload_pool = create_pool("uploads", slot_count=48, client_slot_count=16)
         self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)
@@ -128,7 +128,7 @@ class Hub(Node):
             replication.RegisterSite: Route(SITES, self.reports.handle_register),
             replication.StoreSiteReport: Route(SITES, self.reports.handle_store),
             replication.GetSiteReport: Route(SITES, self.reports.handle_get),
-            status.GetStatus: Route(SITES + OPERATORS, self._handle_get_status, needs_readiness=False),
+            status.GetStatus: Route(HUBS + SITES + OPERATORS, self._handle_get_status, needs_readiness=False),
             status.ListSegments: Route(SITES + OPERATORS, catalog.handle_list),
             admin.LookUpSegments: Route(OPERATORS, catalog.handle_look_up),
             admin.PruneSegments: Route(OPERATORS, catalog.handle_prune),
@@ -146,6 +146,7 @@ class Hub(Node):
             access.ListAuditEvents: Route(OPERATORS, functools.partial(audit_log.handle_list_events, self.catalog)),
             admin.ListSettings: Route(OPERATORS, self.membership.handle_list_settings, needs_readiness=False),
             admin.AddHub: Route(OPERATORS, self.membership.handle_add_hub, needs_readiness=False),
+            admin.CancelDrain: Route(OPERATORS, self.membership.handle_cancel_drain),
             admin.RemoveHub: Route(OPERATORS, self.membership.handle_remove_hub, needs_readiness=False),
         }
 
@@ -216,14 +217,16 @@ class Hub(Node):
             async with self.second_copy_pool.admit(principal.name):
                 with self.scheduler.prioritize_upload():
                     return await self.uploads.store_second_copy(upload, chunks)
-        principal.require_role("site")
+        principal.require_role("site", "operator")
+        if principal.role == "site":  # An operator imports a removed hub's segments, which keep their site.
+            upload = msgspec.structs.replace(upload, site=principal.name)
         self.check_ready()
         async with (
             self.upload_pool.admit(principal.name),
             contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
         ):
             with self.scheduler.prioritize_upload():
-                return await self.uploads.save_segment(msgspec.structs.replace(upload, site=principal.name), chunks)
+                return await self.uploads.save_segment(upload, chunks)
 
     @contextlib.asynccontextmanager
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
@@ -253,6 +256,9 @@ class Hub(Node):
         held = [group for group in groups if group.state == ReplicaState.HELD]
         peer_disks = {(link.name, link.state.disk.generation) for link in self.links.list_reachable() if link.state}
         heads = self.catalog.vector.heads
+        site_times, network_time = self.clock.get_site_times().items(), self.clock.get_time()
+        times = {name: time for name, time in site_times if principal.role == "operator" or principal.name == name}
+        times[self.name] = self.environment.get_wall_time()
         return status.HubStatus(
             **self.get_common_status(),
             state=self._get_state_name(),
@@ -270,6 +276,9 @@ class Hub(Node):
             lost_count=self.replicas.index.count_missing(LOST),
             lost_ids=self.replicas.index.list_lost_ids(status.MAX_NAMED_LOST_COUNT),
             repair_backlog_count=sum(group.replica_count for group in groups if group.is_due),
+            is_accepting=self.replicas.is_accepting,
+            network_time=network_time,
+            clock_offsets={name: time - network_time for name, time in times.items()},
             pending_record_count=count_missing(heads, self.catalog.pending_heads),
             sync_lag={link.name: count_missing(link.heads, heads) for link in self.links if link.heads is not None},
             sites=self.reports.list_sites() if principal.role == "operator" else [],

@@ -1,31 +1,55 @@
 """Adding hubs, and removing them by draining (R13)."""
 
+import asyncio
+import logging
+from collections.abc import Set
+
 import msgspec
 
+from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import AnySetting, Credential, HubMember, Setting
 from replayhub.catalog.vectors import covers
+from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, NotFoundError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.capacity import check_no_shrink
+from replayhub.hub.removal_checks import LastCopyCheck, compute_missing_bytes, get_replica_capacity
 from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.survey import Surveyor
 from replayhub.hub.sync import HubSync
 from replayhub.node.base import Node
+from replayhub.node.links import call_each
 from replayhub.node.placement import COPY_COUNT
-from replayhub.transport.messages.admin import AddHub, ListSettings, RemoveHub
+from replayhub.transport.messages.admin import AddHub, CancelDrain, ListSettings, RemoveHub
 from replayhub.transport.messages.base import Empty
+from replayhub.transport.messages.status import GetStatus, HubStatus
 from replayhub.transport.service import Principal
 from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS
+from replayhub.units import format_size
+
+logger = logging.getLogger(__name__)
 
 DRAIN_CHECK_INTERVAL_SECONDS = 0.5
+STATUS_TIMEOUT_SECONDS = 3.0
+DRAIN_HEADROOM_FACTOR = 1.1  # A drain starts only if the segments can then still grow by a tenth.
+CANCELLATION_DELAY_SECONDS = 3.0  # Lets the loser of a race cancel first, after which the winner may continue.
 
 
 class Membership:
-    def __init__(self, node: Node, author: RecordAuthor, replicas: ReplicaStore, sync: HubSync) -> None:
+    def __init__(
+        self, node: Node, author: RecordAuthor, replicas: ReplicaStore, sync: HubSync, surveyor: Surveyor
+    ) -> None:
         self._node = node
         self._settings = node.catalog.settings
         self._author = author
         self._replicas = replicas
         self._sync = sync
+        self._last_copies = LastCopyCheck(node.catalog, node.links, surveyor)
+        self._removal_lock = asyncio.Lock()
+        self._seal_lock = asyncio.Lock()  # Serializes this hub's seal with the cancellation of its drain.
+        self._drain: HubMember | None = None  # The record of the drain that the next two attributes describe.
+        self._exchange_counts: dict[str, int] = {}  # When this hub learned of it.
+        self._last_feasible_time = 0.0
         node.follower.is_sealed = self._is_seal_durable()
 
     async def handle_list_settings(self, _principal: Principal, _request: ListSettings) -> list[AnySetting]:
@@ -47,19 +71,74 @@ class Membership:
         return Empty()
 
     async def handle_remove_hub(self, principal: Principal, request: RemoveHub) -> Empty:
+        async with self._removal_lock:
+            if (changed := self._plan_removal(request)) is None:
+                return Empty()
+            if not request.is_dead:
+                await self._check_space(changed, may_prune=request.allow_shrink)
+            elif not request.abandon_last_copies:
+                await self._last_copies.check_dead_hub(request.name)
+            if self._plan_removal(request) != changed:
+                raise ConflictError(f"The members changed during the checks for {request.name}. Run the command again.")
+            await self._publish_change(principal, request, [changed])
+        return Empty()
+
+    def _plan_removal(self, request: RemoveHub) -> HubMember | None:
+        """Return the hub's new record, or None if the request is already in effect."""
         member = self._settings.get(HubMember, request.name)
         if member is None:
             raise NotFoundError(f"There is no hub named {request.name}.")
-        changed = msgspec.structs.replace(member, state="removed" if request.is_dead else "leaving")
+        successors = tuple(sorted(self._list_active_names() - {member.name}))
+        state = "removed" if request.is_dead else "leaving"
+        changed = msgspec.structs.replace(member, state=state, successors=successors)
         if member.finality >= changed.finality:
-            return Empty()
-        if len(self._list_active_names() - {member.name}) < COPY_COUNT:
-            raise ConflictError(f"Removing {member.name} would leave fewer than {COPY_COUNT} hubs. Add one first.")
+            return None
+        if len(successors) < COPY_COUNT:
+            raise ConflictError(
+                f"Removing {member.name} would leave fewer than {COPY_COUNT} hubs. Add one first, or cancel a drain."
+            )
         running_names = {self._node.name, *(link.name for link in self._node.links.list_reachable())}
         if request.is_dead and member.name in running_names:
             raise ConflictError(f"Hub {member.name} is running. Remove it without --dead, so that it drains first.")
-        await self._publish_change(principal, request, [changed])
+        return changed
+
+    async def _check_space(self, leaving: HubMember, *, may_prune: bool) -> None:
+        hubs = await self._fetch_statuses(set(leaving.successors))
+        capacities = [get_replica_capacity(hub, may_prune=may_prune) for hub in hubs]
+        live_bytes = max([self._node.catalog.get_totals().live_bytes, *(hub.segment_bytes for hub in hubs)])
+        if len(hubs) < COPY_COUNT:
+            raise ConflictError(f"{leaving.name} cannot drain: fewer than {COPY_COUNT} other hubs answer. Start them.")
+        if missing_bytes := compute_missing_bytes(capacities, live_bytes * DRAIN_HEADROOM_FACTOR):
+            remedy = "raise the caps or pass --allow-shrink" if any(hub.storage_cap for hub in hubs) else "or prune"
+            raise ConflictError(
+                f"The segments do not fit without {leaving.name}: {', '.join(hub.name for hub in hubs)} lack "
+                f"{format_size(missing_bytes)}. Nothing was changed. Add or start a hub, add disk space, {remedy}."
+            )
+
+    async def _fetch_statuses(self, names: Set[str]) -> list[HubStatus]:
+        """Return the statuses of those of the hubs `names` that answer."""
+        node = self._node
+        links = [link for link in node.links if link.name in names]
+        statuses = list((await call_each(links, GetStatus(), STATUS_TIMEOUT_SECONDS)).values())
+        if node.name in names:
+            statuses.append(await node.routes[GetStatus].handle(Principal(name=node.name, role="hub"), GetStatus()))
+        return [status for status in statuses if isinstance(status, HubStatus)]
+
+    async def handle_cancel_drain(self, principal: Principal, request: CancelDrain) -> Empty:
+        await self._cancel_drain(principal.name, request.reason)
         return Empty()
+
+    async def _cancel_drain(self, actor: str, reason: str) -> None:
+        """R13: only a leaving hub itself cancels, and only before its seal, so no peer removes it as drained later."""
+        async with self._seal_lock:
+            member = self._settings.get_all(HubMember)[self._node.name]
+            if self._node.follower.is_sealed or member.state == "removed":
+                raise ConflictError(f"{member.name} has finished draining, so its removal cannot be cancelled.")
+            if member.state == "leaving":
+                count = member.cancellation_count + 1
+                active = msgspec.structs.replace(member, state="active", successors=(), cancellation_count=count)
+                await self._author.publish_settings([active], actor, reason)
+                logger.warning("The drain of this hub is cancelled: %s", reason)
 
     async def _publish_change(self, principal: Principal, request: AddHub | RemoveHub, changes: list[Setting]) -> None:
         if not request.allow_shrink:
@@ -75,13 +154,12 @@ class Membership:
         return sum(link.name in active_names for link in holders) >= COPY_COUNT
 
     async def advance_departures(self) -> None:
-        """Seal this hub if it is leaving and empty, and remove the peers that report that they are drained."""
+        """Advance this hub's own drain, and remove the peers that report that they are drained."""
         node = self._node
         if node.disk.is_recovering:
             node.follower.is_sealed = False
-        elif not self._replicas.is_active and self._replicas.is_empty and not self._is_seal_durable():
-            node.follower.is_sealed = True  # First, so that no merge commits after the seal.
-            await node.database.set_value("sealed_generation", node.disk.generation)
+        elif not self._replicas.is_active and not self._is_seal_durable():
+            await self._advance_drain()
         for link in list(node.links):
             member = self._settings.get(HubMember, link.name)
             if (
@@ -93,6 +171,45 @@ class Membership:
             ):
                 removed = msgspec.structs.replace(member, state="removed")
                 await self._author.publish_settings([removed], member.actor, member.reason)
+
+    async def _advance_drain(self) -> None:
+        node = self._node
+        if (member := self._settings.get(HubMember, node.name)) is None:
+            return
+        if member != self._drain:
+            self._drain, self._last_feasible_time = member, get_time()
+            self._exchange_counts = {link.name: link.exchange_count for link in node.links}
+        if member.state == "leaving" and node.is_ready and (reason := await self._find_cancellation_reason(member)):
+            await self._cancel_drain(node.name, reason)
+        async with self._seal_lock:
+            if self._settings.get(HubMember, node.name) == member and self._may_seal():
+                node.follower.is_sealed = True  # First, so that no merge commits after the seal.
+                await node.database.set_value("sealed_generation", node.disk.generation)
+
+    async def _find_cancellation_reason(self, member: HubMember) -> str | None:
+        for other in self._settings.list_members():
+            # Each removal was checked on the assumption that the other hub stays. The first name in order continues.
+            if other.name < member.name and other.name in member.successors and member.name in other.successors:
+                return f"{other.name} began to drain at the same time"
+        active_names = self._list_active_names()
+        capacities = [get_replica_capacity(hub, may_prune=True) for hub in await self._fetch_statuses(active_names)]
+        missing_bytes = compute_missing_bytes(capacities, self._node.catalog.get_totals().live_bytes)
+        if len(active_names) < COPY_COUNT:
+            reason = f"fewer than {COPY_COUNT} other hubs remain"
+        elif missing_bytes and len(capacities) == len(active_names):
+            reason = f"the other hubs lack {format_size(missing_bytes)}"
+        else:
+            self._last_feasible_time = get_time()
+            return None
+        return reason if get_time() - self._last_feasible_time >= CANCELLATION_DELAY_SECONDS else None
+
+    def _may_seal(self) -> bool:
+        """R13: two peers were still active after this hub began to leave, so the last two hubs to leave never seal."""
+        node = self._node
+        synced = {link.name for link in node.links if link.get_sync_after(self._exchange_counts.get(link.name, 0))}
+        may_be_cancelled = any(get_kind(stream) == Kind.SETTING for stream in node.catalog.pending_heads)
+        has_successors = len(synced & self._list_active_names()) >= COPY_COUNT
+        return self._replicas.is_empty and has_successors and not may_be_cancelled
 
     def _list_active_names(self) -> set[str]:
         return {member.name for member in self._settings.list_members() if member.state == "active"}

@@ -63,6 +63,7 @@ class HubSync:
             return await self._answer_peer(self._node.links.get_link(principal.name), request)
         if request.sender or request.runs:
             raise PermissionDeniedError("Only a hub may supply catalog records.")
+        self._node.clock.record_site_time(principal.name, request.time)
         return await self._answer_site(principal.name, request)
 
     async def _answer_site(self, site_name: str, request: Sync) -> SyncResponse:

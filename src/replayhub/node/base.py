@@ -16,6 +16,7 @@ from replayhub.catalog.settings import (
 from replayhub.concurrency import repeat_forever
 from replayhub.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
 from replayhub.node.audit import CatalogAuditor
+from replayhub.node.clock import NetworkClock
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.node.environment import Environment
 from replayhub.node.fetcher import SegmentFetcher
@@ -60,7 +61,8 @@ class Node(abc.ABC):
         self.links = HubLinks(environment, self.catalog, name)
         self.disk = DiskIdentity(environment, self.links.changed)
         self.rollback_check = RollbackCheck(self.disk, self.links)
-        self.follower = CatalogFollower(self.catalog, self.get_hub_state)
+        self.clock = NetworkClock(name, environment.get_wall_time, self.links)
+        self.follower = CatalogFollower(self.catalog, self.get_hub_state, environment.get_wall_time)
         self.auditor = CatalogAuditor(self.catalog, self.links, environment.random)
         self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking)
         cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking)

@@ -28,10 +28,13 @@ EXCHANGES_PER_ROUND_TRIP_SAMPLE = 32
 
 
 class CatalogFollower:
-    def __init__(self, catalog: Catalog, get_own_state: Callable[[], HubState | None]) -> None:
+    def __init__(
+        self, catalog: Catalog, get_own_state: Callable[[], HubState | None], get_wall_time: Callable[[], float]
+    ) -> None:
         self.is_sealed = False  # R13: a drained hub takes no more records, so it is never a new record's second copy.
         self._catalog = catalog
         self._get_own_state = get_own_state
+        self._get_wall_time = get_wall_time
         self._timeouts: dict[str, float] = {}
 
     async def follow_hub(
@@ -71,6 +74,7 @@ class CatalogFollower:
             id_limit=id_limit,
             wait_seconds=wait_seconds,
             witnessed_disk=link.witnessed_disk,
+            time=self._get_wall_time(),
             sender=self._get_own_state(),
             runs=list(runs),
             session=link.remote_session,

@@ -56,6 +56,13 @@ class RemoveHub(Request[Empty]):
     is_dead: bool = False
     reason: Reason = DEFAULT_REASON
     allow_shrink: bool = False
+    abandon_last_copies: bool = False  # With `is_dead`, skips the proof that every segment has a copy elsewhere.
+
+
+class CancelDrain(Request[Empty]):
+    """Makes the leaving hub that receives this request an active member again."""
+
+    reason: Reason = DEFAULT_REASON
 
 
 class CheckPage(msgspec.Struct):

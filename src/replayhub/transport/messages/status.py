@@ -114,6 +114,9 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     pending_record_count: int
     sync_lag: dict[str, int]  # For each peer, the records that it was last seen to lack.
     sites: list[ReportedSite]  # For operators only.
+    is_accepting: bool = True  # It has space for replicas, and is not leaving.
+    network_time: Timestamp | None = None
+    clock_offsets: dict[str, float] = {}  # By how many seconds this hub and each site are ahead of `network_time`.
     lost_count: int = 0  # Segments that this hub should hold, and of which no member has a copy.
     lost_ids: list[str] = []  # The first MAX_NAMED_LOST_COUNT of them.
 

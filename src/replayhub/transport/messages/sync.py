@@ -7,6 +7,7 @@ import msgspec
 from replayhub.catalog.records import Dot, Run, SequenceNumber, StreamId
 from replayhub.catalog.vectors import Heads, VectorSummary
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, WaitSeconds
+from replayhub.transport.messages.status import Timestamp
 
 MAX_SYNC_ID_COUNT = 16_384
 
@@ -27,6 +28,7 @@ class HubState(msgspec.Struct, frozen=True):
     is_accepting: bool  # It has space for replicas, and is not leaving.
     has_peer: bool
     is_drained: bool = False  # R13: it holds no replica, and two remaining members hold all its records.
+    time: Timestamp | None = None  # By its own clock.
     unavailable_count: Count = 0  # The length of its `ListUnavailableSegments`.
     lost_count: Count = 0  # The lost ones among those.
 
@@ -48,6 +50,7 @@ class Sync(Request[SyncResponse], omit_defaults=True):
     id_limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_SYNC_ID_COUNT)]
     wait_seconds: WaitSeconds = 0.0
     witnessed_disk: DiskVersion | None = None
+    time: Timestamp | None = None  # By the requester's clock.
     # The remaining fields are accepted from hubs only.
     sender: HubState | None = None
     runs: list[Run] = []

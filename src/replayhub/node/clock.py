@@ -1,0 +1,44 @@
+"""The network's time, which no minority of wrong clocks can set back."""
+
+import statistics
+from collections.abc import Callable
+
+from replayhub.concurrency import get_time
+from replayhub.node.links import HubLinks
+
+MAX_READING_AGE_SECONDS = 600.0
+
+
+class NetworkClock:
+    """Each sync carries its sender's wall time. A reading ages by the monotonic clock, so a local jump spoils none."""
+
+    def __init__(self, own_name: str, get_wall_time: Callable[[], float], links: HubLinks) -> None:
+        self._own_name = own_name
+        self._get_wall_time = get_wall_time
+        self._links = links
+        self._site_readings: dict[str, tuple[float, float]] = {}  # The wall time, and the monotonic time of receipt.
+
+    def record_site_time(self, site_name: str, wall_time: float | None) -> None:
+        if wall_time is not None:
+            self._site_readings[site_name] = wall_time, get_time()
+
+    def get_time(self) -> float:
+        """Return the median of all clocks, or that of the hubs' if it is later. Too late a time ages no segment."""
+        hub_times = self._list_hub_times()
+        all_times = [*hub_times, *self.get_site_times().values()]
+        return max(statistics.median_high(all_times), statistics.median_low(hub_times))
+
+    def get_site_times(self) -> dict[str, float]:
+        now, readings = get_time(), self._site_readings.items()
+        return {name: time + now - received for name, (time, received) in readings if _is_recent(received)}
+
+    def _list_hub_times(self) -> list[float]:
+        times = [self._get_wall_time()]
+        for link in self._links:
+            if link.state and link.state.time and link.last_contact_time and _is_recent(link.last_contact_time):
+                times.append(link.state.time + get_time() - link.last_contact_time)
+        return times
+
+
+def _is_recent(monotonic_time: float) -> bool:
+    return get_time() - monotonic_time < MAX_READING_AGE_SECONDS
