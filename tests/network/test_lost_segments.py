@@ -1,6 +1,8 @@
 """A segment that lacks copies fails every check, and repair restores it from any copy to any hub with space."""
 
 import json
+import shutil
+from pathlib import Path
 
 import pytest
 
@@ -43,12 +45,15 @@ def list_lost_ids(network):
     return sorted({item for hub in network.hubs if hub.is_running for item in hub.get_status().lost_ids})
 
 
-def test_segment_without_a_copy_is_named_as_lost_and_delivered_when_it_returns(start_network):
+@pytest.mark.parametrize("source", ["publication", "backup"])
+def test_segment_without_a_copy_is_named_as_lost_and_delivered_when_it_returns(start_network, source):
     network = start_network(3, 2, site_config={"prefetch_tasks": []})
     producer, arrays = network.open_agent("producer"), create_arrays()
     segment_id = producer.publish(arrays, task="liver").segment_id
     producer.flush()
     network.wait_until_settled([segment_id])
+    replica_path = network.list_holders(segment_id)[0].get_segment_path(segment_id)
+    backup_path = Path(shutil.copy(replica_path, network.directory))
     delete_cached_copies(network.nodes.values(), segment_id)
     destroy_replicas(network.list_holders(segment_id), segment_id)
 
@@ -57,7 +62,10 @@ def test_segment_without_a_copy_is_named_as_lost_and_delivered_when_it_returns(s
     learner = network.open_agent("learner", "site-2")
     assert list(learner.pull(timeout=0.5)) == []
 
-    producer.publish(arrays, task="liver")
+    if source == "backup":
+        backup_path.rename(replica_path)
+    else:
+        producer.publish(arrays, task="liver")
     assert get_sorted_ids(pull_segments(learner, 1)) == [segment_id]
     network.run_admin_cli("hub", "wait", "--timeout", "60s")
 
@@ -105,7 +113,7 @@ def test_loss_of_both_holders_is_found_without_any_replica_row(start_network, fa
         if fault == "wiped":
             hub.start("--rebuild")
         else:
-            network.run_admin_cli("hub", "remove", hub.name, "--dead", "--yes")
+            network.run_admin_cli("hub", "remove", hub.name, "--dead", "--abandon-last-copies", "--yes")
 
     wait_until(lambda: len(network.list_holders(cached_id)) >= 2)
     wait_until(lambda: list_lost_ids(network) == lost_ids)
