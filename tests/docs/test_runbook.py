@@ -43,6 +43,25 @@ def test_hubs_are_restarted_and_replaced(start_runbook):
     assert network.nodes["east"].list_segment_ids() == sorted(segment_ids)
 
 
+def test_segments_are_brought_back_from_a_removed_hub(start_runbook):
+    runbook, network = start_runbook(3, 1)
+    with network.open_agent("writer") as writer:
+        segment_ids = publish_saved(writer, 12)
+    network.wait_until_settled(segment_ids)
+    *survivors, removed = network.hubs
+    for node in (network.sites[0], removed):
+        node.kill()
+    for segment_id in [item for item in segment_ids if removed.get_segment_path(item).exists()]:
+        for path in [path for hub in survivors for path in hub.find_segment_files(segment_id)]:
+            path.unlink()
+    shutil.copytree(removed.directory, runbook.working_directory / "backup" / removed.name)
+    network.run_admin_cli("hub", "remove", removed.name, "--dead", "--abandon-last-copies", "--yes")
+
+    runbook.run_section("bring-back-segments-from-a-removed-hub")
+
+    assert_two_copies(network, segment_ids)
+
+
 def test_one_of_two_hubs_and_a_site_are_rebuilt(start_runbook):
     runbook, network = start_runbook(2, 1)
     with network.open_agent("writer") as writer:
