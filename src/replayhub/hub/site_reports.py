@@ -115,9 +115,12 @@ class SiteReports:
         return [ReportedSite(summary.status, summary.time) for summary in self._list_valid_summaries()]
 
     def list_active_cursors(self) -> list[DotSet]:
-        """Return, from memory, one set for each site with recently active agents: what all of them have committed."""
-        earliest_time = self._node.environment.get_wall_time() - ACTIVE_AGENT_SECONDS
-        learned = (summary.learned.get_learned_positions(earliest_time) for summary in self._list_valid_summaries())
+        """Return, from memory, one set for each site with active agents: what all of them have committed.
+
+        Activity is judged at the time of the report, so the agents of an offline site still count.
+        """
+        summaries = self._list_valid_summaries()
+        learned = (item.learned.get_learned_positions(item.time - ACTIVE_AGENT_SECONDS) for item in summaries)
         return [DotSet(positions) for positions in learned if positions is not None]
 
     def _read_report(self, site_name: str) -> _StoredReport:
