@@ -60,7 +60,7 @@ def test_segment_without_a_copy_is_named_as_lost_and_delivered_when_it_returns(s
     wait_until(lambda: segment_id in network.run_admin_cli("status").stdout)
     assert all("lost" in output and segment_id in output for output in run_checks(network, expected_exit_code=1))
     learner = network.open_agent("learner", "site-2")
-    assert list(learner.pull(timeout=0.5)) == []
+    assert list(learner.pull(timeout=3600)) == []  # Waiting for the segment would exceed the timeout of the test.
 
     if source == "backup":
         backup_path.rename(replica_path)

@@ -11,6 +11,7 @@ from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError
 from replayhub.node.base import Node
 from replayhub.site.cursors import Cursor, CursorStore, Session
+from replayhub.site.lost_segments import LostSegments
 from replayhub.site.needs import AgentNeeds
 from replayhub.site.prefetch import RETRY_SECONDS, Prefetcher
 from replayhub.site.pull_scan import Candidate, PullScan
@@ -31,14 +32,20 @@ def create_delivery(cache: SegmentCache, entry: SegmentEntry, *, is_redelivered:
 
 class Deliverer:
     def __init__(
-        self, node: Node, cursors: CursorStore, sessions: Sessions, prefetcher: Prefetcher, needs: AgentNeeds
+        self,
+        node: Node,
+        cursors: CursorStore,
+        sessions: Sessions,
+        prefetcher: Prefetcher,
+        needs: AgentNeeds,
+        lost_ids: LostSegments,
     ) -> None:
         self._node = node
         self._cursors = cursors
         self._sessions = sessions
         self._prefetcher = prefetcher
         self._needs = needs
-        self._create_scan = functools.partial(PullScan, node.catalog, node.cache, prefetcher, needs)
+        self._create_scan = functools.partial(PullScan, node.catalog, node.cache, prefetcher, needs, lost_ids)
         self._scans: dict[str, tuple[Pull, PullScan]] = {}  # The first request and state of each agent's latest pull.
 
     async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
@@ -47,6 +54,7 @@ class Deliverer:
             async with self._cursors.locks.hold(request.agent):
                 cursor, session = self._sessions.get_session(request)
                 if session.batch_number == request.batch_number:
+                    self._node.check_ready()
                     return self._repeat_batch(session)
                 scan = self._get_scan(cursor, request)
                 has_advanced = scan.examine_next(cursor)
@@ -54,7 +62,7 @@ class Deliverer:
                 deliveries = await self._deliver_batch(cursor, request, scan, batch)
                 scan.request_downloads(request.limit - len(batch))
             if deliveries or scan.is_finished or (not has_advanced and get_time() >= deadline):
-                return PullBatch(deliveries, scan.is_finished, request.batch_number + bool(deliveries))
+                return PullBatch(deliveries, scan.is_finished, request.batch_number + bool(deliveries), len(scan.lost))
             if has_advanced:
                 await asyncio.sleep(0)
             else:

@@ -13,6 +13,7 @@ from replayhub.catalog.rows import create_position, split_position
 from replayhub.catalog.view import CatalogView
 from replayhub.site.balanced_queue import RoundRobin
 from replayhub.site.cursors import Cursor
+from replayhub.site.lost_segments import LostSegments
 from replayhub.site.needs import AgentNeeds
 from replayhub.site.prefetch import Job, Prefetcher
 from replayhub.store.cache import SegmentCache
@@ -34,7 +35,7 @@ class Candidate(NamedTuple):
 
 
 class PullScan:
-    """Each position listed at the start is in one of: unexamined, the window, deferred, `skipped`, or delivered."""
+    """Each position listed at the start is in one of: unexamined, the window, deferred, lost, skipped, delivered."""
 
     def __init__(
         self,
@@ -42,6 +43,7 @@ class PullScan:
         cache: SegmentCache,
         prefetcher: Prefetcher,
         needs: AgentNeeds,
+        lost_ids: LostSegments,
         cursor: Cursor,
         pull_filter: PullFilter,
         order: PullOrder = "oldest",
@@ -49,10 +51,12 @@ class PullScan:
     ) -> None:
         self.filter = pull_filter
         self.skipped = BitMap64()  # Positions that need no delivery under `filter`, and are not in the cursor yet.
+        self.lost = BitMap64()  # No hub has a copy. They stay unseen, and the next pull looks at them again.
         self._catalog = catalog
         self._cache = cache
         self._prefetcher = prefetcher
         self._needs = needs
+        self._lost_ids = lost_ids
         self._agent_name = cursor.agent
         self._is_newest_first = order == "newest"
         self._round_robin: RoundRobin = previous._round_robin if previous else RoundRobin()
@@ -139,6 +143,8 @@ class PullScan:
 
     def request_downloads(self, limit: int) -> None:
         """Defer the candidates whose download has failed, and request the next ones, as far as the cache allows."""
+        for segment_id in [key for key in self._window if key in self._lost_ids and key not in self._cache]:
+            self.lost.add(self._window.pop(segment_id).positions[0])
         for segment_id in list(filter(self._prefetcher.has_failed_recently, self._window)):
             self._deferred.update(self._window.pop(segment_id).positions)
         jobs, remaining_bytes = [], self._cache.get_capacity_bytes() * LOOKAHEAD_CACHE_FRACTION
@@ -156,7 +162,7 @@ class PullScan:
             self._unexamined, self._deferred = self._deferred, BitMap64()
 
     def count_pending(self, cursor: Cursor) -> int:
-        positions = self._get_remaining()
+        positions = self._get_remaining() | self.lost
         candidates, _ = self._classify_positions(cursor, positions[:EXACT_PENDING_COUNT])
         return len(candidates) + max(0, len(positions) - EXACT_PENDING_COUNT)
 

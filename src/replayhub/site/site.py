@@ -74,7 +74,7 @@ class Site(Node):
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
-        self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs)
+        self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)
         self.discarder = Discarder(self, self.outbox, self.egress, self.reporter)

@@ -69,6 +69,7 @@ class PullBatch(msgspec.Struct):
     deliveries: list[Delivery]
     is_finished: bool  # The pull has nothing more to deliver.
     next_batch_number: int
+    lost_count: int = 0  # Unseen segments that the pull has left out, because no hub has a copy.
 
 
 class Pull(SessionRequest[PullBatch]):
