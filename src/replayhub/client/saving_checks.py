@@ -19,6 +19,8 @@ class Problem(NamedTuple):
 
 def find_saving_problems(hubs: Collection[HubStatus]) -> Iterator[Problem]:
     """Report that no ready hub among the answering `hubs` can store a segment and also reach a second one that can."""
+    if not hubs:  # A site that is cut off cannot tell. Its own outbox shows when its saving has stopped.
+        return
     accepting = {hub.name: hub for hub in hubs if hub.is_accepting}
     first_hubs = [hub for hub in accepting.values() if hub.state == "ready"]
     if not any(link.is_up and link.name in accepting for hub in first_hubs for link in hub.links):
