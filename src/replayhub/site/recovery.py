@@ -1,11 +1,12 @@
 """Registration, and the recovery of a site from an empty or old disk (R16)."""
 
+import contextlib
 from dataclasses import replace
 
 from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.catalog.settings import SiteRegistration
 from replayhub.catalog.vectors import covers
-from replayhub.errors import UnavailableError
+from replayhub.errors import InvalidCheckpointError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import run_hedged
 from replayhub.node.links import HubLink, call_each
@@ -13,6 +14,7 @@ from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.discards import Discarder
 from replayhub.site.mirror import CatalogMirror
+from replayhub.site.report_contents import import_rejections
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
 REGISTRATION_HEDGE_SECONDS = 2.0
@@ -48,6 +50,8 @@ class SiteRecovery:
 
     def _is_later_than_disk(self, report: SiteReport) -> bool:
         disk = self._node.disk
+        if not report.disk.generation:  # The site's credential was reissued since, which voids the report's cursors.
+            return False
         return report.recovery_count >= disk.recovery_count and not disk.contains_version(report.disk)
 
     async def maintain_registration(self) -> None:
@@ -111,6 +115,8 @@ class SiteRecovery:
     def _apply_report(self, cursor: Cursor, report: SiteReport | None) -> Cursor:
         for agent in report.status.agents if report else ():
             if report and agent.name == cursor.agent:
-                committed, _ = import_dot_set(self._catalog, report.committed_cursors[agent.name])
-                return replace(cursor, committed=committed, rejections=cursor.rejections | agent.rejections)
+                with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor counts as not mirrored.
+                    committed, _ = import_dot_set(self._catalog, report.committed_cursors.get(agent.name, b""))
+                    rejections = cursor.rejections | import_rejections(self._catalog, report, agent)
+                    return replace(cursor, committed=committed, rejections=rejections)
         return cursor
