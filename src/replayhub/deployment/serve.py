@@ -12,7 +12,7 @@ import resource
 import signal
 import sys
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
@@ -30,6 +30,8 @@ from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDir
 from replayhub.deployment.hub_client import HubDialer, create_hub_client
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.deployment.malloc import configure_malloc
+from replayhub.deployment.owner_inference import OwnerInference
+from replayhub.deployment.ownership import Ownership
 from replayhub.errors import ConfigurationError, InvalidRequestError
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.monitoring.loop_lag import measure_loop_lag
@@ -134,6 +136,7 @@ class _NodeProcess:
         self._directory = directory
         self._dialer = HubDialer(client, directory.load_token())
         self._data = DataDirectory(directory.data_path, rebuild=rebuild)
+        self._ownership = Ownership(directory.data_path, directory.load_identity())
 
     def run(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -172,9 +175,12 @@ class _NodeProcess:
                 with self._open_environment() as environment:
                     node = await create_node(environment)
                     metrics = NodeMetrics(node, self._directory.metrics_token_path)
+                    await self._verify_owner(node, metrics, endpoint, stop_requested)
+                    if stop_requested.is_set():
+                        return
                     application = Application(node, metrics)
                     renewer = renewal.CredentialRenewer(node, self._directory, self._dialer, endpoint)
-                    async with node.run(), endpoint.serve(application, thread_count):
+                    async with self._run_node(node), endpoint.serve(application, thread_count):
                         logger.info("%s is listening on %s.", node.name, listen)
                         node.start_task(application.connections.enforce_limits(endpoint.port))
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
@@ -186,6 +192,19 @@ class _NodeProcess:
             except* DatabaseDamagedError as group:
                 path = self._data.quarantine_database()
                 logger.error("The catalog is damaged (%s). It was moved to %s.", group.exceptions[0], path)
+
+    async def _verify_owner(
+        self, node: Hub | Site, metrics: NodeMetrics, endpoint: Endpoint, stop_requested: asyncio.Event
+    ) -> None:
+        inference = OwnerInference(node, self._directory.load_identity(), self._ownership)
+        await inference.verify_owner(lambda service: endpoint.serve(Application(service, metrics), 1), stop_requested)
+        self._ownership.check_unowned_segments(node)
+
+    @contextlib.asynccontextmanager
+    async def _run_node(self, node: Hub | Site) -> AsyncIterator[None]:
+        async with node.run():
+            await self._ownership.record_owner(node.database)
+            yield
 
     async def _wait_for_stop_or_deletion(self, stop_requested: asyncio.Event) -> None:
         inodes = self._data.list_inodes()
@@ -199,6 +218,7 @@ class _NodeProcess:
     def _open_environment(self) -> Iterator[Environment]:
         data = self._data
         data.check_locked()
+        self._ownership.check_volumes()
         data.allocate_reserve()  # On a full disk this releases it, and the volumes need that space for directories.
         durable_volume = DiskVolume(data.path / "segments", is_durable=True)
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
@@ -206,6 +226,7 @@ class _NodeProcess:
         migrate_catalog(data.database_path)
         database = Database(data.database_path, run_in_thread, data.marker.record_commit, data.release_reserve)
         with contextlib.closing(database):
+            self._ownership.check_database(database)
             yield Environment(
                 database=database,
                 durable_volume=durable_volume,

@@ -27,6 +27,7 @@ class HubState(msgspec.Struct, frozen=True):
     is_ready: bool
     is_accepting: bool  # It has space for replicas, and is not leaving.
     has_peer: bool
+    is_recovering: bool = False
     is_drained: bool = False  # R13: it holds no replica, and two remaining members hold all its records.
     time: Timestamp | None = None  # By its own clock.
     unavailable_count: Count = 0  # The length of its `ListUnavailableSegments`.

@@ -1,0 +1,64 @@
+"""Keeps a node from using the data of another node or network. Each part of a data directory names its owner."""
+
+import asyncio
+import contextlib
+import itertools
+from pathlib import Path
+from typing import NoReturn
+
+from replayhub.catalog.database import ID_IN_LIST, Database, encode_list
+from replayhub.catalog.settings import HubMember, Settings
+from replayhub.deployment.config import NodeIdentity
+from replayhub.errors import ConfigurationError, StorageFullError
+from replayhub.node.base import Node
+from replayhub.store.atomic_write import write_file_atomically
+from replayhub.store.disk import translate_os_errors
+from replayhub.store.volume import SHARDS
+
+
+class Ownership:
+    def __init__(self, data_path: Path, identity: NodeIdentity) -> None:
+        self._data_path = data_path
+        self._owner = f"{identity.name} of network {identity.network_id}"
+        self._is_hub = Settings(identity.settings).get(HubMember, identity.name) is not None
+        self._volume_paths = [data_path / "segments", data_path / "cache"]
+
+    def refuse_data(self, owner: str, path: Path | None = None) -> NoReturn:
+        raise ConfigurationError(
+            f"{path or self._data_path} belongs to {owner}, not to {self._owner}. Put this node's own data there. "
+            "If that is lost, move this away and start with --rebuild."
+        )
+
+    def check_volumes(self) -> None:
+        for path in self._volume_paths:
+            with contextlib.suppress(FileNotFoundError):
+                if (owner := (path / "owner").read_text(errors="replace").strip()) != self._owner:
+                    self.refuse_data(f"{owner!r:.200}", path)
+
+    def check_database(self, database: Database) -> None:
+        if (owner := database.get_value("owner", str)) and owner != self._owner:
+            self.refuse_data(repr(owner), self._data_path / "catalog.db")
+        if database.query("SELECT 1 FROM sqlite_schema WHERE name = ?", "cursors" if self._is_hub else "replicas"):
+            self.refuse_data("a site" if self._is_hub else "a hub", self._data_path / "catalog.db")
+
+    def check_unowned_segments(self, node: Node) -> None:
+        """Refuse a `segments/` without an owner if the database should know some of its files, and knows none."""
+        path, database = self._data_path / "segments", node.database
+        has_replicas = self._is_hub and not node.disk.is_recovering and database.query("SELECT 1 FROM replicas LIMIT 1")
+        if (path / "owner").exists() or not (has_replicas or database.get_value("owner", str) is not None):
+            return
+        shards = filter(None, map(node.durable_files.volume.list_ids, SHARDS))
+        if segment_ids := [segment_id for shard in itertools.islice(shards, 16) for segment_id in shard[:16]]:
+            lookup = node.catalog.look_up(segment_ids, skip_damaged_adds=True)
+            sql = f"SELECT 1 FROM {'replicas' if self._is_hub else 'publications'} WHERE {ID_IN_LIST}"
+            if not (lookup.adds or lookup.prunes or database.query(sql, encode_list(segment_ids))):
+                self.refuse_data("a node with another catalog", path)
+
+    async def record_owner(self, database: Database) -> None:
+        """The database is last, so the volumes of one that names its owner do too. A full disk defers the rest."""
+        with contextlib.suppress(StorageFullError), translate_os_errors():
+            for path in self._volume_paths:
+                if not (path / "owner").exists():
+                    await asyncio.to_thread(write_file_atomically, path / "owner", f"{self._owner}\n".encode(), 0o640)
+            if database.get_value("owner", str) is None:
+                await database.set_value("owner", self._owner)

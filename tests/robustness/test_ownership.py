@@ -1,0 +1,72 @@
+"""A node refuses the data of another node or network, also data that names no owner."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from tests.harness import publish_saved, run_cli, wait_until
+
+UNOWNED_ARCHIVE_PATH = Path(__file__).parents[1] / "formats" / "version-1.zip"
+
+
+def assert_refused(node, expected_owner):
+    assert f"belongs to {expected_owner}" in run_cli(node.role, "serve", node.config_path, expected_exit_code=1).stderr
+
+
+def swap_paths(first_path, second_path):
+    temporary_path = first_path.rename(first_path.with_name("swapped"))
+    second_path.rename(first_path)
+    temporary_path.rename(second_path)
+
+
+def test_foreign_directories_and_parts_are_refused(start_network):
+    network, other_network = start_network(2, 1), start_network(2, 1)
+    segment_ids = publish_saved(network.open_agent("writer"))
+    (hub, peer), (site,), foreign_hub = network.hubs, network.sites, other_network.hubs[0]
+    for node in (hub, peer, site, foreign_hub):
+        node.stop()
+    for other, part in [
+        (foreign_hub, "data"),
+        (foreign_hub, "data/catalog.db"),
+        (peer, "data/segments"),
+        (site, "data/cache"),
+    ]:
+        swap_paths(hub.directory / part, other.directory / part)
+        assert_refused(hub, f"'{other.name} of network")
+        swap_paths(hub.directory / part, other.directory / part)
+    network.start_nodes()
+    network.wait_until_listed(segment_ids)
+    assert not any("This node is recovering" in node.log_path.read_text() for node in network.nodes.values())
+
+
+def test_foreign_directories_without_an_owner_are_refused(start_network, tmp_path):
+    shutil.unpack_archive(UNOWNED_ARCHIVE_PATH, tmp_path)
+    network = start_network(3, 1)
+    segment_ids = publish_saved(network.open_agent("writer"))
+    network.wait_until_listed(segment_ids)
+    hub, site = network.hubs[0], network.sites[0]
+    for node, source_name, expected_owner in [
+        (hub, "hub-1", "a hub of another network"),
+        (hub, "hub-2", "'hub-2'"),
+        (hub, "site-1", "a site"),
+        (site, "site-1", "a site of another network"),
+    ]:
+        node.restore_data(tmp_path / source_name)
+        assert_refused(node, expected_owner)
+    network.wait_until_listed(segment_ids)
+
+
+@pytest.mark.parametrize("is_peer_rebuilt", [False])
+def test_empty_peer_confirms_a_directory_only_if_it_lost_its_own(create_network, tmp_path, is_peer_rebuilt):
+    shutil.unpack_archive(UNOWNED_ARCHIVE_PATH, tmp_path)
+    hub, peer = create_network(2, 1).hubs
+    hub.restore_data(tmp_path / hub.name)
+    if is_peer_rebuilt:
+        peer.wipe_data()
+        peer.start("--rebuild")
+        hub.start()
+        assert len(wait_until(peer.list_segment_ids)) == 5
+    else:
+        peer.start()
+        assert_refused(hub, "a hub of another network")
