@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from tests.docs.runbook import COMMANDS_BY_ANCHOR, Runbook
-from tests.harness import get_sorted_ids, publish_saved, pull_segments, wait_until
+from tests.harness import create_arrays, get_sorted_ids, publish_saved, pull_segments, wait_until
+from tests.robustness.test_rollbacks import restore_snapshot
 
 
 @pytest.fixture
@@ -92,10 +93,23 @@ def test_restored_nodes_keep_later_segments_and_prunes(start_runbook):
     network.wait_until_listed(expected_ids)
     wait_until(lambda: not any(node.find_segment_files(pruned_id) for node in network.nodes.values()))
 
-    hub.kill()
+    restore_snapshot(hub, hub.back_up_data())
     hub.log_path.unlink()
     runbook.run_section("roll-back-a-snapshot")
     assert "Recovery is complete" in hub.log_path.read_text()
+
+
+def test_restored_site_saves_what_was_queued_after_its_backup(start_runbook):
+    runbook, network = start_runbook(2, 1)
+    runbook.run_section("back-up-a-node")
+    network.hubs[0].stop()
+    writer = network.open_agent("writer")
+    queued_ids = [writer.publish(create_arrays(), "liver").segment_id for _ in range(5)]
+    network.sites[0].stop()
+
+    runbook.run_section("restore-from-a-backup")
+
+    network.wait_until_listed(queued_ids)
 
 
 def test_hub_recovers_from_a_backup_that_lists_only_removed_peers(start_runbook):

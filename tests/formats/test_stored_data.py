@@ -10,7 +10,7 @@ from replayhub import SchemaMismatchError
 from replayhub.store.data_directory import initialize_data_directory
 from tests.harness import compute_sorted_hashes, create_arrays, pull_segments
 
-FIXTURE_NAMES = ["version-1"]
+FIXTURE_NAMES = ["version-1", "marker-2"]
 
 
 def install_fixture(network, content_directory, network_id):
