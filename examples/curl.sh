@@ -32,11 +32,15 @@ batch_number=1
 while true; do
     batch=$(post_json pull "{$session, \"pull_number\": 1, \"batch_number\": $batch_number, \"wait_seconds\": 10}")
     segment_ids=$(jq -r '.deliveries[].segment.id' <<< "$batch")
-    [[ -n $segment_ids ]] || break
+    if [[ -z $segment_ids ]]; then
+        [[ $(jq .is_finished <<< "$batch") == true ]] && break
+        echo "Some segments are pending. Run again." >&2; exit 1
+    fi
     for segment_id in $segment_ids; do
         path=$output_directory/$segment_id.safetensors
-        send_request "segments/$segment_id" -o "$path"
-        [[ $(compute_hash "$path") == "$segment_id" ]] || { echo "$path does not match its ID. Run again." >&2; exit 1; }
+        send_request "segments/$segment_id" -o "$path.tmp"
+        [[ $(compute_hash "$path.tmp") == "$segment_id" ]] || { echo "Wrong hash: $path.tmp. Run again." >&2; exit 1; }
+        mv "$path.tmp" "$path"
         sync "$path" "$output_directory"
         echo "pulled $segment_id"
     done

@@ -13,7 +13,7 @@ from stable_baselines3 import DQN
 
 import replayhub
 import replayhub.adapters.gymnasium
-from replayhub.adapters.stable_baselines3 import export_transitions, import_transitions
+from replayhub.adapters.stable_baselines3 import export_transitions, import_transitions, remove_pruned
 from replayhub.learning.q_learner import INPUT_SIZE, encode_inputs
 
 TASK = "dqn-features"  # A task name also identifies the columns, and these observations are not raw crops.
@@ -48,7 +48,11 @@ def run_round(agent: replayhub.Agent, model: DQN) -> None:
     model.learn(STEPS_PER_ROUND, reset_num_timesteps=False)
     agent.publish(export_transitions(model.replay_buffer, STEPS_PER_ROUND), task=TASK).wait()
     for segment in agent.pull(tasks=TASK):
-        import_transitions(model.replay_buffer, segment.arrays)
+        try:
+            import_transitions(model.replay_buffer, segment)
+        except replayhub.InvalidSegmentError as error:
+            agent.reject(segment.id, str(error))
+    remove_pruned(model.replay_buffer, agent)
     agent.commit()
 
 
@@ -75,6 +79,8 @@ if __name__ == "__main__":
         replayhub.Agent("dqn", arguments.kit[1]) as second_agent,
     ):
         learners = [(first_agent, create_model(0)), (second_agent, create_model(1))]
+        for agent, _ in learners:
+            agent.rewind()  # Each run starts with new models, which must also learn what earlier runs committed.
         for _ in range(arguments.rounds):
             for agent, model in learners:
                 run_round(agent, model)

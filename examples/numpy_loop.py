@@ -36,6 +36,8 @@ def train_agent(agent: replayhub.Agent, checkpoint_path: Path, task: str, round_
         first_round = checkpoint["round_count"]
         for name, component in components.items():
             component.load_state_dict(checkpoint[name])
+    else:
+        agent.rewind()  # A new model must also learn what this agent name has committed before.
 
     for round_index in range(first_round, round_count):
         # A repeated round collects the same bytes. They have the same ID, so they are not published twice.
@@ -43,7 +45,10 @@ def train_agent(agent: replayhub.Agent, checkpoint_path: Path, task: str, round_
         arrays = collect_episodes(dataset.training[task], learner.select_actions, generator)
         buffer.add_arrays(agent.publish(arrays, task=task).segment_id, task, agent.site, arrays)
         for segment in agent.pull(tasks=TASKS):
-            buffer.add_segment(segment)
+            try:
+                buffer.add_segment(segment)
+            except replayhub.InvalidSegmentError as error:
+                agent.reject(segment.id, str(error))
         buffer.remove_pruned(agent)
         learner.fit_buffer(buffer, 600, generator)
         states = {name: component.state_dict() for name, component in components.items()}
