@@ -19,6 +19,7 @@ class PullIterator(Iterator[Segment]):
 
     def __init__(self, channel: SessionChannel, limit: float, tasks: list[str] | None, timeout_seconds: float) -> None:
         self.pending_count = 0
+        self._lost_count = 0
         self._channel = channel
         self._session = channel.session
         self._remaining_count = limit
@@ -64,16 +65,20 @@ class PullIterator(Iterator[Segment]):
                 yield segment
                 deadline, has_yielded = Deadline(self._timeout_seconds), True
             is_finished &= session_id == self._session.id  # A session that was reopened meanwhile has a new scan.
-            unreadable_count = len(self._list_deliveries())
-            if not self._remaining_count or (is_finished and not unreadable_count):
+            unreadable_ids = {delivery.segment.id for delivery in self._list_deliveries()}
+            if not self._remaining_count:
+                break
+            if is_finished and unreadable_ids <= self._session.timed_out_ids:  # Those are retried, but not awaited.
+                self.pending_count = len(unreadable_ids) + self._lost_count
                 break
             if has_requested and not has_yielded and not deadline.remaining_seconds:
+                self._session.timed_out_ids = unreadable_ids
                 undelivered_count = self._channel.call(
                     lambda: CountPending(self._session.agent_name, self._session.id, self._tasks)
                 )
-                self.pending_count = unreadable_count + undelivered_count
+                self.pending_count = len(unreadable_ids) + undelivered_count
                 break
-            if unreadable_count and not has_yielded:
+            if unreadable_ids and not has_yielded:
                 time.sleep(min(MAX_RETRY_SECONDS, deadline.remaining_seconds))
             is_finished, has_requested = self._request_batch(deadline), True
         self._channel.commit_if_automatic()
@@ -86,6 +91,7 @@ class PullIterator(Iterator[Segment]):
             lambda: self._session.create_pull(self._remaining_count, self._tasks, deadline.poll_seconds)
         )
         self._session.receive_batch(batch)
+        self._lost_count = batch.lost_count
         return batch.is_finished
 
     def _list_deliveries(self) -> list[Delivery]:

@@ -29,6 +29,7 @@ class ClientSession:
         self.committed: Checkpoint | None = None
         self.unyielded: dict[str, Delivery] = {}  # Handed to this process, and kept for its next pull.
         self.uncommitted_ids: deque[str] = deque(maxlen=MAX_BATCH_ID_COUNT)  # The latest yielded since `committed`.
+        self.timed_out_ids: set[str] = set()  # The deliveries that were unreadable when a pull last timed out.
         self.pull_number = 0
         self._batch_number = 1
         self._create_id = create_id
