@@ -36,3 +36,22 @@ core). The first access to 40 MB in the page cache, as medians of 25 on a shared
 kept them needed 15 GB for each agent. The round benchmark stayed fast only by leaving that access out of its timing. And
 it opened a worse case: a segment that was committed before a failed first access was never delivered again. A site that
 prefers the copy sets `memory_map = false`, which makes it before the hand-over.
+
+## Resident first, then hashed
+
+The accepted gap was a wrong answer: a block that changed after the read-back reached a learner under default settings.
+Any check that precedes the use of an evictable page has that gap. Medians of 51 for 40 MB in the page cache, on 8 cores
+at a load average of 10 (`python -m benchmarks.client_memory`):
+
+| Before the hand-over | Load, ms | With the hash, ms | Memory |
+|---|---|---|---|
+| **`mlock2(MLOCK_ONFAULT)` and `MADV_POPULATE_READ`** | 0.13 | 4.5 | The shared page cache |
+| **Read into a private copy** | 4.0 | 9.4 | 40 MB for each agent |
+
+Agents lock where `RLIMIT_MEMLOCK` allows, and copy otherwise; the usual default of 8 MB allows no 40 MB segment. Both
+report an unreadable block as an error before the segment is yielded, so it cannot be committed and lost. The read-back
+then protects nothing, and was removed with its disk reads.
+
+**Cost.** 375 segments take about 1.7 s or 3.5 s by these figures, against a measured 37 ms before and a target of 50 ms.
+Locking is nearly free; the hash is the cost. Skipping it needs proof that the pages stayed in memory since the site's
+hash, such as a lock that the site holds until the agent has its own. That is not built.

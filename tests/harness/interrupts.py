@@ -1,0 +1,24 @@
+"""Raises KeyboardInterrupt from a real signal handler."""
+
+import signal
+
+
+def run_with_interrupt(function, delay_seconds):
+    """Call `function`, and interrupt it after `delay_seconds`. Return whether it was interrupted."""
+
+    def raise_interrupt(_signal_number, frame):
+        while frame and frame.f_code is not function.__code__:
+            frame = frame.f_back
+        if frame:
+            raise KeyboardInterrupt
+
+    previous_handler = signal.signal(signal.SIGALRM, raise_interrupt)
+    previous_timer = signal.setitimer(signal.ITIMER_REAL, delay_seconds)  # That of pytest-timeout.
+    try:
+        function()
+    except KeyboardInterrupt:
+        return True
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, *previous_timer)
+        signal.signal(signal.SIGALRM, previous_handler)
+    return False
