@@ -1,6 +1,7 @@
 """A segment that lacks copies fails every check, and repair restores it from any copy to any hub with space."""
 
 import json
+import resource
 import shutil
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from replayhub.client.listing import iterate_pages
 from replayhub.node.placement import Placement
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.transport.messages.admin import ScrubReplicas
+from replayhub.transport.messages.base import Upload
 from tests.harness import (
     create_arrays,
     create_segment,
@@ -35,6 +37,10 @@ def destroy_replicas(hubs, segment_id):
 def delete_cached_copies(nodes, segment_id):
     for node in nodes:
         node.get_segment_path(segment_id, "cache").unlink(missing_ok=True)
+
+
+def limit_file_size(node, size_bytes):
+    resource.prlimit(node.process.pid, resource.RLIMIT_FSIZE, (size_bytes, resource.RLIM_INFINITY))
 
 
 def run_checks(network, expected_exit_code):
@@ -75,10 +81,14 @@ def test_cached_copy_restores_destroyed_replicas(start_network, role):
     network = start_network(3, 1)
     producer = network.open_agent("producer")
     placement = Placement({hub.name: 1 for hub in network.hubs})
-    # hub-1 receives the upload, and keeps the segment in its cache after the move to the homes.
     while "hub-1" in placement.select_homes(segment_id := publish_saved(producer)[0]):
         pass
     producer.flush()
+    network.wait_until_settled([segment_id])
+    # Whichever hub saved the segment, hub-1 keeps this upload in its cache after evicting the surplus replica.
+    content = network.sites[0].get_segment_path(segment_id, "cache").read_bytes()
+    channel = network.create_site_channel(network.sites[0], network.hubs[0])
+    wait_until(lambda: channel.put_segment(Upload(segment_id, len(content)), [content]))
     wait_until(network.hubs[0].get_segment_path(segment_id, "cache").exists)
     network.wait_until_settled([segment_id])
     delete_cached_copies([node for node in network.nodes.values() if node.role != role], segment_id)
@@ -125,20 +135,18 @@ def test_loss_of_both_holders_is_found_without_any_replica_row(start_network, fa
 
 def test_single_copy_fails_every_check_until_a_hub_can_store_the_second(start_network):
     network = start_network(3, 1)
-    (segment_id,) = publish_saved(network.open_agent("producer"), size_bytes=100_000)
+    (segment_id,) = publish_saved(network.open_agent("producer"), size_bytes=32_000_000)
     network.wait_until_settled([segment_id])
     holder, home = network.list_holders(segment_id)
     (substitute,) = (hub for hub in network.hubs if hub not in (holder, home))
-    for hub in (home, substitute):  # They report free space, and fail to create any replica file.
-        (hub.data_path / "segments" / "tmp").rmdir()
-        (hub.data_path / "segments" / "tmp").touch()
+    for hub in (home, substitute):  # They report free space, and fail to write the replica.
+        limit_file_size(hub, 30_000_000)
 
     destroy_replicas([home], segment_id)
 
     wait_until(lambda: holder.get_status().under_replicated_count)
     assert all("second copy" in output for output in run_checks(network, expected_exit_code=1))
-    (substitute.data_path / "segments" / "tmp").unlink()
-    (substitute.data_path / "segments" / "tmp").mkdir()
+    limit_file_size(substitute, resource.RLIM_INFINITY)
     wait_until(lambda: set(network.list_holders(segment_id)) == {holder, substitute})
     network.run_admin_cli("hub", "wait", "--timeout", "60s")
 
