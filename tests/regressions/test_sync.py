@@ -150,8 +150,8 @@ async def alter_record(world, hub):
     return original_bodies
 
 
-@pytest.mark.parametrize(("hub_count", "failing_types"), [(2, ()), (3, GetRangeHashes), (3, GetRecords)])
-def test_audit_reports_a_record_that_it_cannot_confirm(hub_count, failing_types):
+@pytest.mark.parametrize("failing_types", [GetRangeHashes, GetRecords])
+def test_audit_reports_a_record_that_it_cannot_confirm(failing_types):
     def fail_request(message):
         if isinstance(message, failing_types):
             raise UnreachableError("The request was lost.")
@@ -163,7 +163,7 @@ def test_audit_reports_a_record_that_it_cannot_confirm(hub_count, failing_types)
         expected_count = sum(page.checked_count for page in pages) if failing_types is GetRangeHashes else 1
         assert sum(page.unconfirmed_count for page in pages) == expected_count > 0
 
-    run_script(run_scenario, hub_count=hub_count)
+    run_script(run_scenario)
 
 
 def test_audit_compares_with_another_hub_when_the_first_fails():

@@ -91,6 +91,7 @@ class Catalog(CatalogView):
 
         def write_records(transaction: Transaction) -> None:
             records = {position: body for position, body in bodies.items() if body}
+            self._replace_wrong_adds(transaction, records)
             rows.write_bodies(transaction, records)
             rows.clear_gaps(transaction, records)
             for kind in Kind:
@@ -106,6 +107,16 @@ class Catalog(CatalogView):
 
         if bodies:
             await self.database.write(write_records)
+
+    def _replace_wrong_adds(self, transaction: Transaction, records: Mapping[int, bytes]) -> None:
+        """Undo the effects of each intact add that differs from its entry in `records`, and apply that entry."""
+        for position, body in self.read_intact(records, transaction).items():
+            if body and body != records[position] and self.get_kind_at(position) == Kind.ADD:
+                add = decode_add(body)
+                rows.delete_index_entries(transaction, [(add.id, position)])
+                if add.id not in self.look_up([add.id], transaction, skip_damaged_adds=True).adds:
+                    self._adjust_totals(transaction, -1, -add.size)
+                self._apply_records(transaction, Kind.ADD, {position: records[position]})
 
     def _open_stream(self, transaction: Transaction, stream: int) -> tuple[int, int]:
         """Return the stored and the effective head of `stream`, and give it a local number if it is new."""

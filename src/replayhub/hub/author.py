@@ -38,7 +38,7 @@ class RecordAuthor:
         if self._catalog.get_add(upload.id) is None:
             digest, time = bytes.fromhex(upload.id), self._clock.get_time()
             add = Add(digest, header.task, header.size, header.row_count, upload.site, upload.agent, time)
-            await self._publish_records(Kind.ADD, [add])
+            await self.publish_records(Kind.ADD, [add])
             self._catalog.check_not_pruned(upload.id)
 
     async def publish_prunes(
@@ -52,7 +52,7 @@ class RecordAuthor:
             batch = set(segment_ids[start : start + record_size])
             if new_ids := sorted(batch - self._catalog.look_up(batch).prunes.keys()):
                 prune = Prune(pack_ids(new_ids), actor, reason, self._get_wall_time())
-                dot = await self._publish_records(Kind.PRUNE, [prune])
+                dot = await self.publish_records(Kind.PRUNE, [prune])
             busy_seconds = get_time() - start_time
         return dot
 
@@ -63,9 +63,9 @@ class RecordAuthor:
             current = self._catalog.settings.get(type(setting), setting.name)
             version, time = current.version + 1 if current else 1, self._get_wall_time()
             records.append(msgspec.structs.replace(setting, version=version, actor=actor, reason=reason, time=time))
-        await self._publish_records(Kind.SETTING, records)
+        await self.publish_records(Kind.SETTING, records)
 
-    async def _publish_records(self, kind: Kind, records: Sequence[msgspec.Struct]) -> Dot:
+    async def publish_records(self, kind: Kind, records: Sequence[msgspec.Struct]) -> Dot:
         self._check_writable()
         dot = await self._catalog.append_records(create_stream_id(self._origin, kind), records)
         # R2: a dot is in effect only after a second hub has committed the record and this hub has committed that fact.

@@ -25,6 +25,7 @@ from replayhub.hub.download_rate import DownloadRateController
 from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.readiness import Readiness
+from replayhub.hub.record_ties import TieBreaker
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
@@ -77,6 +78,8 @@ class Hub(Node):
             self.catalog.settings, environment.get_wall_time, accept_expired_tokens=options.accept_expired_tokens
         )
         self.author = RecordAuthor(environment, self.catalog, self.clock, self._check_writable)
+        tie_breaker = TieBreaker(self.catalog.settings, self.author, self.durable_files, self.links)
+        self.auditor.break_tie = tie_breaker.prepare_replacement
         self.sync = HubSync(self, self.get_hub_state)
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.moves = MoveQueue(self.replicas)

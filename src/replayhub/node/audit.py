@@ -9,7 +9,7 @@ import asyncio
 import logging
 import random
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
 from blake3 import blake3
@@ -81,6 +81,8 @@ class CatalogAuditor:
         self._catalog = catalog
         self._links = links
         self._generator = generator
+        # A hub's `TieBreaker.prepare_replacement`. A site waits until the hubs have a majority.
+        self.break_tie: Callable[[int, bytes, bytes], Awaitable[bool]] | None = None
 
     async def run_pass(self) -> None:
         await asyncio.sleep(FIRST_PASS_DELAY_SECONDS)
@@ -198,7 +200,9 @@ class CatalogAuditor:
         """
         votes: dict[int, Counter[bytes]] = {}
         undecided_dots = set(dots)
-        for response in await _fetch_records(self._links.list_reachable(), dots):
+        responses = await _fetch_records(self._links.list_reachable(), dots)
+        has_all_votes = len(responses) == len(list(self._links))
+        for response in responses:
             for dot, body in response.bodies:
                 undecided_dots.discard(dot)
                 if body:
@@ -209,7 +213,10 @@ class CatalogAuditor:
             if local_body:
                 is_wrong = vote_count > votes[position][local_body] + 1
                 if vote_count == votes[position][local_body] + 1:  # A tie with this node's own vote.
-                    undecided_dots.add(self._catalog.get_dot(position))
+                    if self.break_tie and has_all_votes:
+                        is_wrong = await self.break_tie(self._catalog.get_kind_at(position), local_body, body)
+                    if not is_wrong:
+                        undecided_dots.add(self._catalog.get_dot(position))
             else:
                 is_add = self._catalog.get_kind_at(position) == Kind.ADD
                 is_wrong = not (is_add and self._catalog.look_up([decode_add(body).id]).prunes)
