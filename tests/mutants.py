@@ -82,10 +82,10 @@ MUTANTS = {
         "return sorted(lagging, key=get_kind)[-1:]",
     ),
     "R10": Mutant(
-        "A hub counts and prunes segments whose home it is not",
-        "hub/home_index.py",
-        " if self._hub_name in placement.select_homes(add.id)]",
-        "]",
+        "A hub still counts the bytes of pruned segments",
+        "hub/usage_index.py",
+        "site.byte_count -= size",
+        "site.byte_count -= size // 2",
     ),
     "R12": Mutant(
         "A hub with an old disk answers clients at once",

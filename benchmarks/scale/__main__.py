@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from benchmarks.scale import agent, damage, partition, payloads, prune, restart, storm
+from benchmarks.scale import agent, cap_lag, damage, partition, payloads, prune, restart, storm
 from benchmarks.scale.network import Scale, VerificationError
 
 SCENARIOS = {
@@ -18,6 +18,7 @@ SCENARIOS = {
     "rebuild": payloads.run_rebuild_scenario,
     "rebuild-large": payloads.run_large_rebuild_scenario,
     "prune-latency": prune.run_latency_scenario,
+    "cap-lag": cap_lag.run_scenario,
     "prune-space": prune.run_space_scenario,
 }
 

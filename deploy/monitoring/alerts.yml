@@ -106,6 +106,20 @@ groups:
         annotations:
           summary: "Agent {{ $labels.agent }} at {{ $labels.node }} is {{ $value }} segments behind."
           remedy: "Have the site restart the agent, or run 'replayhub agent remove'."
+      - alert: ReplayhubUnlearnedPruned
+        expr: increase(replayhub_cap_pruned_unlearned_segments_total[1h]) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} prunes segments that agents have not learned, to meet the storage caps."
+          remedy: "Raise storage_cap or add a hub. 'replayhub status' shows which agents are behind."
+      - alert: ReplayhubCapNeedsConsent
+        expr: replayhub_cap_unconsented_hubs > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} lists more segments than the present caps and members retain."
+          remedy: "Raise storage_cap, add a hub, or repeat the change with --allow-shrink."
       - alert: ReplayhubOverloaded
         expr: rate(replayhub_admission_refusals_total[5m]) > 1
         for: 15m

@@ -4,8 +4,7 @@ from collections import defaultdict
 
 from replayhub.catalog.records import Kind, Prune, decode_add, get_kind
 from replayhub.catalog.view import CatalogDamagedError
-from replayhub.hub.capacity import compute_home_limits
-from replayhub.node.placement import Placement
+from replayhub.hub.capacity import compute_prune_limit
 from replayhub.transport.messages.sync import Sync, SyncResponse
 
 EFFECTIVE_PRUNES_SQL = """
@@ -117,11 +116,10 @@ class Oracle:
 
     def _check_cap_prune(self, node, prune):
         self._world.counts["R10: cap prune"] += 1
-        placement = Placement.from_settings(node.catalog.settings)
-        sizes = {key: add.size for key, add in list_live_adds(node).items() if node.name in placement.select_homes(key)}
-        excess_bytes = sum(sizes.values()) - compute_home_limits(node.catalog.settings)[node.name]
+        sizes = {key: add.size for key, add in list_live_adds(node).items()}
+        excess_bytes = sum(sizes.values()) - compute_prune_limit(node.catalog.settings)
         pruned_sizes = [sizes.get(segment_id, 0) for segment_id in prune.ids]
-        self.require(all(pruned_sizes), f"R10: {node.name} prunes a segment whose home it is not")
+        self.require(all(pruned_sizes), f"R10: {node.name} prunes a segment that it does not list")
         self.require(sum(pruned_sizes) - max(pruned_sizes) < excess_bytes, f"R10: {node.name} prunes beyond its excess")
         self.require(Kind.PRUNE not in map(get_kind, node.catalog.pending_heads), "R10: two prunes are outstanding")
 

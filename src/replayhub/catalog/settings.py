@@ -44,6 +44,12 @@ class StorageCap(Setting, frozen=True, kw_only=True):
     cap_bytes: int | None
 
 
+class CapConsent(Setting, frozen=True, kw_only=True):
+    """The cap of one hub down to which the network may prune (R10). None is no cap, and 0 is the hub's removal."""
+
+    cap_bytes: int | None
+
+
 class Invitation(msgspec.Struct, frozen=True):
     """The hash of a join code's token, and the one hub that may redeem it."""
 
@@ -145,7 +151,15 @@ class SchemaPolicy(Setting, frozen=True, kw_only=True):
 
 
 AnySetting = (
-    RenewedToken | SiteAccess | TaskSchema | SchemaPolicy | HubMember | StorageCap | Credential | SiteRegistration
+    RenewedToken
+    | SiteAccess
+    | TaskSchema
+    | SchemaPolicy
+    | HubMember
+    | StorageCap
+    | CapConsent
+    | Credential
+    | SiteRegistration
 )
 HUB_BOOTSTRAP_TYPES = (HubMember, Credential, RenewedToken, SiteAccess)  # Needed before a hub's first sync.
 S = TypeVar("S", bound=Setting)

@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from replayhub.catalog.records import ID_BYTES, MAX_IDS_PER_PRUNE, MAX_SEQUENCE, Add, Kind, Prune, Run, get_kind
-from replayhub.catalog.settings import AnySetting, HubMember, StorageCap
+from replayhub.catalog.settings import AnySetting, CapConsent, HubMember, StorageCap
 from replayhub.errors import InvalidRequestError
 from replayhub.names import Name
 from replayhub.segment.header import MAX_SEGMENT_BYTES
@@ -80,7 +80,7 @@ def _validate_setting(setting: AnySetting) -> None:
         if url.scheme != "https" or not url.hostname or url.port == 0:  # `port` raises ValueError if it is invalid.
             raise ValueError(f"url is {setting.url!r:.100}, expected https://HOST:PORT")
         counts.append(setting.capacity_bytes or 0)
-    elif isinstance(setting, StorageCap):
+    elif isinstance(setting, StorageCap | CapConsent):
         counts.append(setting.cap_bytes or 0)
     if not all(0 <= count < 2**63 for count in counts):
         raise ValueError("a version or size is outside 0 to 2**63 - 1")

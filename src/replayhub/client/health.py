@@ -47,6 +47,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     site_names = sorted({*client.settings.list_site_names(), *latest})
     problems = _list_replication_problems(outcomes)
     problems += [problem for hub in hubs.values() for problem in _find_disk_problems(hub)]
+    problems += _find_cap_problems(hubs)
     problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]
     problems += map(str, [*find_saving_problems(hubs.values()), *clock_problems])
     return NetworkStatus(
@@ -101,6 +102,14 @@ def _find_node_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
         yield describe_state(node)
     if node.damaged_row_count:
         yield f"{node.name} has damaged catalog rows: {node.damaged_row_count:,}."
+
+
+def _find_cap_problems(hubs: dict[str, HubStatus]) -> Iterator[str]:
+    if names := sorted({name for hub in hubs.values() for name in hub.retention.unconsented_hubs}):
+        yield (
+            f"The segments exceed the storage caps since the change to {', '.join(names)}, so hubs may fill up. "
+            "Raise the caps, add a hub, or repeat the change with --allow-shrink."
+        )
 
 
 def _find_disk_problems(node: HubStatus | SiteStatus) -> Iterator[str]:

@@ -13,6 +13,7 @@ PAGE_ID_COUNT = 8192
 _MEMBER_ACTIONS = {"active": "hub add", "leaving": "hub drain", "removed": "hub remove"}
 _ACCESS_ACTIONS = {"active": "site resume", "suspended": "site suspend", "revoked": "site revoke"}
 _OTHER_ACTIONS: dict[type[settings.Setting], str] = {
+    settings.CapConsent: "accept storage_cap",
     settings.SchemaPolicy: "schema policy",
     settings.SiteRegistration: "site register",
     settings.StorageCap: "set storage_cap",

@@ -1,10 +1,14 @@
 """Bounds the segments that a hub fetches from peers, or verifies again, on behalf of its clients (R18)."""
 
+import asyncio
 import contextlib
 
+from replayhub.concurrency import Signal
 from replayhub.errors import ReplayHubError
 from replayhub.node.base import Node
 from replayhub.transport.admission import AdmissionPool
+
+TRIM_INTERVAL_SECONDS = 0.5
 
 
 class CacheFiller:
@@ -13,24 +17,38 @@ class CacheFiller:
     def __init__(self, node: Node, pool: AdmissionPool) -> None:
         self._node = node
         self._pool = pool
-        self._active_ids: set[str] = set()
+        self._active_sizes: dict[str, int] = {}  # By segment ID.
+        self._fill_ended = Signal()
 
     async def start_fill(self, client: str, segment_id: str) -> None:
         """Return once the segment is local or its fill has a slot. The slot is held until the fill ends."""
-        self._node.catalog.check_not_pruned(segment_id)
+        size = add.size if (add := self._node.catalog.get_add(segment_id)) else 0
         if self._needs_fill(segment_id):
             async with contextlib.AsyncExitStack() as slot:
                 await slot.enter_async_context(self._pool.admit(client))
+                await self._fill_ended.wait_until(lambda: self._has_space_for(size) or not self._needs_fill(segment_id))
                 if self._needs_fill(segment_id):
                     self._node.start_task(self._fill_cache(segment_id, slot.pop_all()))
-                    self._active_ids.add(segment_id)
+                    self._active_sizes[segment_id] = size
+
+    async def trim_cache(self) -> None:
+        """Wait until a fill has left the cache above its capacity, and evict the excess."""
+        cache = self._node.cache
+        await self._fill_ended.wait_until(lambda: cache.used_bytes > max(0, cache.get_capacity_bytes()))
+        await asyncio.sleep(TRIM_INTERVAL_SECONDS)  # The requests that waited for the fill open its file first.
+        await cache.reclaim_space(0)
+
+    def _has_space_for(self, size: int) -> bool:
+        """One fill may always run, so that a site that reaches only a full hub can still read."""
+        return not self._active_sizes or sum(self._active_sizes.values()) + size <= self._node.get_cache_capacity()
 
     def _needs_fill(self, segment_id: str) -> bool:
         is_local = self._node.durable_files.volume.get_status(segment_id) or self._node.cache.is_ready(segment_id)
-        return not is_local and segment_id not in self._active_ids
+        return not is_local and segment_id not in self._active_sizes
 
     async def _fill_cache(self, segment_id: str, slot: contextlib.AsyncExitStack) -> None:
         async with slot:
-            slot.callback(self._active_ids.discard, segment_id)
+            slot.callback(self._fill_ended.notify)
+            slot.callback(self._active_sizes.pop, segment_id)
             with contextlib.suppress(ReplayHubError):  # The request joins this fetch, and reports its error.
                 await self._node.fetcher.fetch_segment(segment_id)

@@ -49,6 +49,7 @@ from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import ChunkScheduler
 from replayhub.transport.messages import access, admin, recovery, replication, safety, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
+from replayhub.transport.messages.retention import ConfirmCapPrune, ConfirmCaps
 from replayhub.transport.service import Principal, Route, SegmentSource
 
 HUBS: tuple[Role, ...] = ("hub",)
@@ -127,6 +128,8 @@ class Hub(Node):
             replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
             replication.ListUnavailableSegments: Route(SITES + OPERATORS, self.surveyor.handle_list_unavailable),
+            ConfirmCaps: Route(HUBS, self.retention.handle_confirm_caps),
+            ConfirmCapPrune: Route(HUBS, self.retention.handle_confirm_prune),
             replication.ReportCorruption: Route(HUBS + SITES, self.handle_corruption_report),
             replication.RegisterSite: Route(SITES, self.reports.handle_register),
             replication.StoreSiteReport: Route(SITES, self.reports.handle_store),
@@ -170,6 +173,7 @@ class Hub(Node):
             *(repeat_forever(self.evictor.evict_next_batch) for _ in range(EVICTION_CONCURRENCY)),
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
             repeat_forever(self.membership.advance_departures, membership.DRAIN_CHECK_INTERVAL_SECONDS),
+            repeat_forever(self.cache_filler.trim_cache),
             repeat_forever(self.retention.enforce_cap, retention.CHECK_INTERVAL_SECONDS),
         ]
 
@@ -269,6 +273,7 @@ class Hub(Node):
             replica_count=sum(group.replica_count for group in held),
             replica_bytes=self.replicas.index.get_stored_bytes(),
             storage_cap=self.options.storage_cap,
+            retention=self.retention.get_status(),
             output_bytes_per_second=self.output_meter.get_bytes_per_second(),
             under_replicated_count=sum(
                 group.replica_count

@@ -12,7 +12,7 @@ from replayhub.catalog.vectors import covers
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, NotFoundError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.capacity import check_no_shrink
+from replayhub.hub.capacity import plan_member_change
 from replayhub.hub.removal_checks import LastCopyCheck, compute_missing_bytes, get_replica_capacity
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import Surveyor
@@ -67,12 +67,14 @@ class Membership:
         credential = Credential(
             name=request.name, role="hub", token_hashes=(request.token_hash,), expiry_time=expiry_time
         )
-        await self._publish_change(principal, request, [member, credential])
+        await self._publish_change(principal, request, member, credential)
         return Empty()
 
     async def handle_remove_hub(self, principal: Principal, request: RemoveHub) -> Empty:
         async with self._removal_lock:
             if (changed := self._plan_removal(request)) is None:
+                if request.allow_shrink:  # The removal may have been made without it.
+                    await self._publish_change(principal, request, self._settings.get_all(HubMember)[request.name])
                 return Empty()
             if not request.is_dead:
                 await self._check_space(changed, may_prune=request.allow_shrink)
@@ -80,7 +82,7 @@ class Membership:
                 await self._last_copies.check_dead_hub(request.name)
             if self._plan_removal(request) != changed:
                 raise ConflictError(f"The members changed during the checks for {request.name}. Run the command again.")
-            await self._publish_change(principal, request, [changed])
+            await self._publish_change(principal, request, changed)
         return Empty()
 
     def _plan_removal(self, request: RemoveHub) -> HubMember | None:
@@ -140,10 +142,12 @@ class Membership:
                 await self._author.publish_settings([active], actor, reason)
                 logger.warning("The drain of this hub is cancelled: %s", reason)
 
-    async def _publish_change(self, principal: Principal, request: AddHub | RemoveHub, changes: list[Setting]) -> None:
-        if not request.allow_shrink:
-            await check_no_shrink(self._node.catalog, changes)
-        await self._author.publish_settings(changes, principal.name, request.reason)
+    async def _publish_change(
+        self, principal: Principal, request: AddHub | RemoveHub, member: HubMember, *others: Setting
+    ) -> None:
+        cap_changes = plan_member_change(self._node.catalog, member, allow_shrink=request.allow_shrink)
+        # R10: `cap_changes` come first, so that no hub ever sees `member` without them.
+        await self._author.publish_settings([*cap_changes, member, *others], principal.name, request.reason)
 
     def is_drained(self) -> bool:
         """R13: a sealed hub holds no replica and takes no record, so it may go once two members hold its records."""

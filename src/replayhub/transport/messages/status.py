@@ -105,6 +105,17 @@ class ReportedSite(msgspec.Struct):
     time: float  # When the hub received it.
 
 
+class RetentionStatus(msgspec.Struct):
+    """The network's limit under its storage caps, and what this hub process has pruned to meet it."""
+
+    limit_bytes: int | None = None
+    unconsented_hubs: list[str] = []  # Their lower caps or removals would prune, and lack --allow-shrink.
+    pruned_count: int = 0
+    pruned_bytes: int = 0
+    unlearned_count: int = 0
+    unlearned_bytes: int = 0
+
+
 class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     replica_count: int
     replica_bytes: int
@@ -114,6 +125,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     pending_record_count: int
     sync_lag: dict[str, int]  # For each peer, the records that it was last seen to lack.
     sites: list[ReportedSite]  # For operators only.
+    retention: RetentionStatus = msgspec.field(default_factory=RetentionStatus)
     is_accepting: bool = True  # It has space for replicas, and is not leaving.
     network_time: Timestamp | None = None
     clock_offsets: dict[str, float] = {}  # By how many seconds this hub and each site are ahead of `network_time`.

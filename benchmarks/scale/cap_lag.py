@@ -1,0 +1,65 @@
+"""The event loop's lag while hubs index a long history, and prune 1% of it to meet their storage caps."""
+
+import http.client
+import ssl
+from urllib.parse import urlsplit
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from benchmarks.scale import history
+from benchmarks.scale.network import (
+    Scale,
+    create_network,
+    get_status,
+    read_peak_megabytes,
+    report_duration,
+    report_figure,
+    require,
+    wait_until,
+)
+from replayhub.deployment.local_network import LocalNode
+from replayhub.hub.capacity import EFFICIENT_PRUNE_SIZE, compute_limit
+
+RETAINED_FRACTION = 0.99
+
+
+def read_lag_histogram(hub: LocalNode) -> dict[float, float]:
+    """Return the cumulative sample counts by upper bound in seconds."""
+    channel = hub.create_channel()
+    context = ssl.create_default_context(cadata=channel.kit.ca_certificate)
+    connection = http.client.HTTPSConnection(urlsplit(channel.url).netloc, context=context)
+    connection.request("GET", "/metrics", headers={"Authorization": f"Bearer {channel.kit.token}"})
+    text = connection.getresponse().read().decode()
+    connection.close()
+    return {
+        float(sample.labels["le"]): sample.value
+        for family in text_string_to_metric_families(text)
+        for sample in family.samples
+        if sample.name == "replayhub_event_loop_lag_seconds_bucket"
+    }
+
+
+def run_scenario(scale: Scale, _duration_seconds: float) -> None:
+    live_bytes = sum(len(history.get_content(number)) for number in range(scale.segment_count))
+    limit_bytes = RETAINED_FRACTION * live_bytes
+    tolerance_bytes = (EFFICIENT_PRUNE_SIZE + 1) * live_bytes / scale.segment_count
+    with create_network(scale) as network:
+        hubs = network.list_nodes("hub")
+        cap_bytes = round(limit_bytes / compute_limit({hub.name: 1 for hub in hubs}))
+        for hub in hubs:
+            hub.config_path.write_text(f'storage_cap = "{cap_bytes} B"\n{hub.config_path.read_text()}')
+            hub.start("--allow-shrink")
+        for hub in hubs:
+            hub.wait_until_ready()
+        with report_duration("first prune"):
+            wait_until(lambda: get_status(hubs[0]).segment_bytes < live_bytes, "a prune", 0.5)
+        with report_duration("remaining prunes"):
+            wait_until(lambda: get_status(hubs[0]).segment_bytes <= limit_bytes + tolerance_bytes, "the limit", 0.5)
+        for hub in hubs:
+            require(get_status(hub).segment_bytes >= limit_bytes - tolerance_bytes, "no prune below the limit")
+            counts = read_lag_histogram(hub)
+            sample_count = max(counts.values())
+            bound_seconds = min(bound for bound, count in counts.items() if count == sample_count)
+            report_figure(f"{hub.name}: maximal lag, at most", 1000 * bound_seconds, "ms")
+            report_figure(f"{hub.name}: lags over 50 ms, of {sample_count:,.0f}", sample_count - counts[0.05])
+            report_figure(f"{hub.name}: peak memory", read_peak_megabytes(hub), "MB")
