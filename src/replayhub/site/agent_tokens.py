@@ -43,7 +43,19 @@ class AgentTokens:
             await self.revoke_hashes([previous_hash] if previous_hash else [])
             await self._database.set_value("agent_token", token_hash)
 
+    async def revoke_untrusted_hashes(self, token_hashes: list[str]) -> None:
+        """Adopt hashes that were sent with a withdrawn credential. They rank as the oldest, so they evict no other."""
+        known_hashes, hash_length = set(self.revoked_hashes), len(self._current_hash)
+        new_hashes = [item for item in token_hashes if len(item) == hash_length and item not in known_hashes]
+        current_hashes = [self._current_hash] if self._current_hash in new_hashes else []
+        other_hashes = [item for item in new_hashes if item != self._current_hash]
+        if new_hashes:
+            await self._store_hashes(other_hashes + self.revoked_hashes + current_hashes)
+
     async def revoke_hashes(self, token_hashes: list[str]) -> None:
         if token_hashes:
-            self.revoked_hashes = list(dict.fromkeys(self.revoked_hashes + token_hashes))[-MAX_REVOKED_TOKEN_COUNT:]
-            await self._database.set_value("revoked_agent_tokens", self.revoked_hashes)
+            await self._store_hashes(self.revoked_hashes + token_hashes)
+
+    async def _store_hashes(self, token_hashes: list[str]) -> None:
+        self.revoked_hashes = list(dict.fromkeys(token_hashes))[-MAX_REVOKED_TOKEN_COUNT:]
+        await self._database.set_value("revoked_agent_tokens", self.revoked_hashes)

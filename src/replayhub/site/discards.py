@@ -12,6 +12,7 @@ from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard
 from replayhub.transport.messages.safety import DiscardResult
 
 ID_PREFIX_LENGTH = 16
+MAX_UNTRUSTED_DISCARD_COUNT = MAX_DISCARD_COUNT // 2
 
 
 class Discarder:
@@ -38,20 +39,29 @@ class Discarder:
     def list_discards(self) -> list[Discard]:
         return self._node.database.get_value(DISCARDS_KEY, list[Discard]) or []
 
-    async def repeat_discards(self, reported: list[Discard]) -> None:
-        """Keep a restored outbox from uploading what was discarded since its backup."""
+    async def repeat_discards(self, reported: list[Discard], untrusted: list[Discard]) -> None:
+        """Keep a restored outbox from uploading what was discarded since its backup.
+
+        `untrusted` was sent with a withdrawn credential. All of it is applied, but it may fill only half of the list.
+        """
         # This disk has no record of these discards, so the site's user requested them after its publications.
-        prefixes = {discard.id_prefix for discard in set(reported).difference(self.list_discards())}
+        prefixes = {discard.id_prefix for discard in {*reported, *untrusted}.difference(self.list_discards())}
         queued_ids = [segment_id for segment_id in self._outbox.entries if segment_id[:ID_PREFIX_LENGTH] in prefixes]
         await self._egress.discard_entries(queued_ids)
         await self._record_discards(reported, are_reported=True)
+        applied_prefixes = {segment_id[:ID_PREFIX_LENGTH] for segment_id in queued_ids}
+        untrusted = [discard for discard in untrusted if len(discard.id_prefix) == ID_PREFIX_LENGTH]
+        untrusted.sort(key=lambda discard: discard.id_prefix not in applied_prefixes)
+        await self._record_discards(untrusted, max_count=MAX_UNTRUSTED_DISCARD_COUNT)
 
-    async def _record_discards(self, discards: list[Discard], *, are_reported: bool = False) -> None:
+    async def _record_discards(
+        self, discards: list[Discard], *, are_reported: bool = False, max_count: int = MAX_DISCARD_COUNT
+    ) -> None:
         def merge_discards(transaction: Transaction) -> None:
             stored = transaction.get_value(DISCARDS_KEY, list[Discard]) or []
             # A full list omits new discards, which then need a prune. It never forgets an acknowledged one.
             merged = dict.fromkeys(discards + stored if are_reported else stored + discards)
-            transaction.set_value(DISCARDS_KEY, list(merged)[:MAX_DISCARD_COUNT])
+            transaction.set_value(DISCARDS_KEY, list(merged)[: max(max_count, len(stored))])
 
         if discards:
             await self._node.database.write(merge_discards)

@@ -95,9 +95,18 @@ class SiteRecovery:
         # includes its registration: without one, it has handed out nothing.
         was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
         await self._restore_cursors(report, DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet())
-        await self._discarder.repeat_discards([discard for item in stored for discard in item.discards])
-        await self._tokens.revoke_hashes([token_hash for item in stored for token_hash in item.revoked_token_hashes])
+        await self._restore_withdrawals(stored)
         await self._node.disk.finish_recovery(generation, stored[0].recovery_count if stored else 0)
+
+    async def _restore_withdrawals(self, reports: list[SiteReport]) -> None:
+        valid = [report for report in reports if report.disk.generation]
+        void = [report for report in reports if not report.disk.generation]
+        await self._discarder.repeat_discards(
+            [item for report in valid for item in report.discards],
+            [item for report in void for item in report.discards],
+        )
+        await self._tokens.revoke_hashes([item for report in valid for item in report.revoked_token_hashes])
+        await self._tokens.revoke_untrusted_hashes([item for report in void for item in report.revoked_token_hashes])
 
     async def _restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
         """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""
