@@ -22,6 +22,7 @@ class AccessRequests:
         self._hub_name = node.name
         self._settings = node.catalog.settings
         self._get_wall_time = node.environment.get_wall_time
+        self._clock = node.clock
         self._author = author
         self._tokens = TokenIndex(self._settings)
         self._renewal_lock = asyncio.Lock()
@@ -37,6 +38,7 @@ class AccessRequests:
             )
         self._check_not_revoked(request.name)
         self._check_unused(request.token_hash)
+        # Only this hub redeems the invitation, so its own clock sets the expiry time.
         invitation = Invitation(request.token_hash, self._hub_name, self._get_wall_time() + request.lifetime_seconds)
         epoch = existing.epoch + 1 if existing else 0
         credential = Credential(name=request.name, role="site", token_hashes=(), epoch=epoch, invitation=invitation)
@@ -92,7 +94,7 @@ class AccessRequests:
         credential = self._tokens.get_credential(principal.token_hash)
         self._check_unused(request.token_hash)
         earlier_times = credential.succession.replacement_times if credential.succession else ()
-        succession = Succession((*earlier_times, self._get_wall_time()), tuple(self._settings.list_valid_nonces()))
+        succession = Succession((*earlier_times, self._clock.get_time()), tuple(self._settings.list_valid_nonces()))
         credential = msgspec.structs.replace(
             credential, token_hashes=(request.token_hash,), epoch=credential.epoch + 1, succession=succession
         )
@@ -100,7 +102,7 @@ class AccessRequests:
         return Empty()
 
     def _check_renewal_limit(self, node_name: str, renewals: list[RenewedToken]) -> None:
-        now, new_expiry_time = self._get_wall_time(), self._get_new_expiry_time()
+        now, new_expiry_time = self._clock.get_time(), self._get_new_expiry_time()
         if sum(renewal.expiry_time > now for renewal in renewals) >= MAX_UNEXPIRED_TOKEN_COUNT and any(
             abs(new_expiry_time - renewal.expiry_time) < EXCESS_RENEWAL_INTERVAL_SECONDS for renewal in renewals
         ):
@@ -110,7 +112,7 @@ class AccessRequests:
             )
 
     def _get_new_expiry_time(self) -> float:
-        return self._get_wall_time() + TOKEN_LIFETIME_SECONDS
+        return self._clock.get_time() + TOKEN_LIFETIME_SECONDS
 
     def _check_site(self, name: str) -> None:
         credential = self._settings.get(Credential, name)
