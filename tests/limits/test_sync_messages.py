@@ -47,12 +47,12 @@ class FaultyPeer:
 
     def send_runs(self, *runs):
         self.channel.call(Sync(VectorSummary({}), 0, sender=self._state, runs=list(runs), session=self._session))
-        self._served_runs = [run for run in runs if get_kind(run.stream) == Kind.SETTING]
+        self._served_runs = [run for run in runs if get_kind(run.stream) != Kind.ADD]
         wait_until(lambda: all(map(self.is_stored, self._served_runs)))
 
     @contextlib.contextmanager
-    def serve_settings(self):
-        """Answer polls at the stopped hub's address, because a hub takes settings only from responses."""
+    def serve_runs(self):
+        """Answer polls at the stopped hub's address, because a hub takes no setting or prune from a token alone."""
         peer, node = self, self.network.hubs[2]
         state = msgspec.structs.replace(self._state, is_ready=False, is_accepting=False)
 
@@ -89,7 +89,7 @@ class FaultyPeer:
 
 @pytest.fixture
 def peer(start_network):
-    with FaultyPeer(start_network(3, 1)).serve_settings() as peer:
+    with FaultyPeer(start_network(3, 1)).serve_runs() as peer:
         yield peer
 
 

@@ -5,14 +5,14 @@ import itertools
 import msgspec
 import pytest
 
-from replayhub.catalog.records import Kind, Run, create_stream_id
+from replayhub.catalog.records import Dot, Kind, Prune, Run, create_stream_id
 from replayhub.catalog.settings import Authorization, Credential, Settings, SiteAccess, Succession
 from replayhub.catalog.vectors import VersionVector
 from replayhub.errors import UnavailableError
 from replayhub.transport.messages.access import InviteSite, JoinSite, RenewToken, ReplaceOperatorToken, SetSiteAccess
 from replayhub.transport.messages.admin import AddHub, ListSettings
 from replayhub.transport.messages.base import Upload
-from replayhub.transport.messages.sync import DiskVersion, HubState, Sync
+from replayhub.transport.messages.sync import DiskVersion, GetRecords, HubState, Sync
 from replayhub.transport.tokens import hash_token
 from tests.harness import create_segment, wait_until
 from tests.harness.access import create_channel, is_token_accepted, read_token
@@ -25,9 +25,13 @@ def add_site(hub, operator_token, name):
 
 def push_operator_credential(hub, sender):
     """Send `hub` a credential for the token "pushed", with the token of `sender`."""
-    channel = create_channel(hub, read_token(sender))
     credential = Credential(name="second-admin", role="operator", token_hashes=(hash_token("pushed"),))
-    runs = [Run(create_stream_id(7, Kind.SETTING), 1, [msgspec.msgpack.encode(credential)])]
+    push_record(hub, sender, create_stream_id(7, Kind.SETTING), credential)
+
+
+def push_record(hub, sender, stream, record):
+    channel = create_channel(hub, read_token(sender))
+    runs = [Run(stream, 1, [msgspec.msgpack.encode(record)])]
     state = HubState(sender.name, DiskVersion(1, 1, 1, b""), is_ready=True, is_accepting=True, has_peer=True)
     request = Sync(VersionVector().summarize(in_full=True), 0, sender=state, runs=runs)
     request.session = channel.call(request).session
@@ -75,12 +79,15 @@ def test_grants_of_a_replaced_operator_token_end_with_the_partition(start_networ
     assert [token for token in tokens if is_token_accepted(informed_hub, token)] == valid_tokens[1:]
 
 
-def test_hub_token_writes_no_setting_at_an_isolated_or_starting_hub(start_network):
+def test_hub_token_writes_no_setting_or_prune_at_an_isolated_or_starting_hub(start_network):
     network = start_network(3, 0)
     hub, peer, stopped_hub = network.hubs
     stopped_hub.kill()  # The other two cannot know whether it has been removed.
     push_operator_credential(hub, stopped_hub)
     assert not is_token_accepted(hub, "pushed")
+    prune_stream = create_stream_id(7, Kind.PRUNE)
+    push_record(hub, stopped_hub, prune_stream, Prune(bytes(32), "admin", "pushed", 1.0))
+    assert create_channel(hub, read_token(peer)).call(GetRecords([Dot(prune_stream, 1)])).bodies == []
 
     peer.kill()
     hub.kill()

@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable
 
 from replayhub.catalog.delta import read_delta
-from replayhub.catalog.records import Kind, get_kind
+from replayhub.catalog.records import Kind, Run, get_kind
 from replayhub.catalog.validation import validate_run
 from replayhub.catalog.vectors import Heads, covers
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
@@ -21,6 +21,19 @@ STARTUP_POLL_SECONDS = 0.1
 PEER_SILENCE_SECONDS = 2 * POLL_SECONDS
 POLL_ID_LIMIT = 128
 BACKLOG_TAKEOVER_SECONDS = 2.0
+
+
+def _select_authorized_runs(link: HubLink, request: Sync) -> list[Run]:
+    """A token alone supplies no setting or prune: it may belong to a hub whose removal has not arrived yet.
+
+    `link.remote_session` is a nonce that this hub received from the member's address, under its certificate. A sender
+    that repeats it is that process.
+    """
+    if link.remote_session and request.sender_session == link.remote_session:
+        return request.runs
+    if any(get_kind(run.stream) == Kind.PRUNE for run in request.runs):
+        return []  # R9: the adds may have gaps that only these prunes explain.
+    return [run for run in request.runs if get_kind(run.stream) == Kind.ADD]
 
 
 class HubSync:
@@ -90,9 +103,7 @@ class HubSync:
         elif self.has_synced() and not self._node.follower.is_sealed:
             for run in request.runs:
                 validate_run(run)
-            # The token may be of a hub whose removal has not arrived yet. So settings, which grant access, come only
-            # in responses: from a member's address, under its certificate.
-            await self._catalog.merge_runs([run for run in request.runs if get_kind(run.stream) != Kind.SETTING])
+            await self._catalog.merge_runs(_select_authorized_runs(link, request))
         await self._catalog.confirm_pending(request.summary.heads)
         if heads is not None:
             await self._wait_for_records(heads, request.wait_seconds)
@@ -150,13 +161,12 @@ class HubSync:
                 self._backlog_ended.notify()
 
     async def _push_to_silent_peer(self, link: HubLink) -> None:
-        """Send adds and prunes to a peer that cannot dial this hub, so that one connection syncs both ways."""
+        """Send records to a peer that cannot dial this hub, so that one connection syncs both ways."""
         if self._is_polling(link) or not link.is_up:
             await self._node.links.changed.wait_until(lambda: link.is_up)
             await asyncio.sleep(POLL_SECONDS)  # After an outage, the peer needs this long to dial again.
             return
-        peer_heads = link.heads
-        heads = {stream: head for stream, head in self.get_stored_heads().items() if get_kind(stream) != Kind.SETTING}
+        peer_heads, heads = link.heads, self.get_stored_heads()
         if peer_heads is not None and not covers(peer_heads, heads):
             runs, _ = read_delta(self._catalog, heads, peer_heads, SYNC_ID_LIMIT)
             await self._node.follower.exchange_records(link, id_limit=0, runs=runs)

@@ -78,6 +78,7 @@ class CatalogFollower:
             sender=self._get_own_state(),
             runs=list(runs),
             session=link.remote_session,
+            sender_session=session if runs else 0,
         )
         start_time = get_time()
         response = await link.channel.call(request, wait_seconds + self._get_timeout(link))

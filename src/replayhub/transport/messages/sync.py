@@ -56,6 +56,7 @@ class Sync(Request[SyncResponse], omit_defaults=True):
     sender: HubState | None = None
     runs: list[Run] = []
     session: int = 0  # From the last response. Without it, `runs` is ignored.
+    sender_session: int = 0  # From the sender's own responses to this hub. Settings and prunes in `runs` require it.
 
 
 class Ping(Request[Empty]):
