@@ -12,7 +12,6 @@ from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard
 from replayhub.transport.messages.safety import DiscardResult
 
 ID_PREFIX_LENGTH = 16
-MAX_UNTRUSTED_DISCARD_COUNT = MAX_DISCARD_COUNT // 2
 
 
 class Discarder:
@@ -52,11 +51,13 @@ class Discarder:
         applied_prefixes = {segment_id[:ID_PREFIX_LENGTH] for segment_id in queued_ids}
         untrusted = [discard for discard in untrusted if len(discard.id_prefix) == ID_PREFIX_LENGTH]
         untrusted.sort(key=lambda discard: discard.id_prefix not in applied_prefixes)
-        await self._record_discards(untrusted, max_count=MAX_UNTRUSTED_DISCARD_COUNT)
+        await self._record_discards(untrusted, are_untrusted=True)
 
     async def _record_discards(
-        self, discards: list[Discard], *, are_reported: bool = False, max_count: int = MAX_DISCARD_COUNT
+        self, discards: list[Discard], *, are_reported: bool = False, are_untrusted: bool = False
     ) -> None:
+        max_count = MAX_DISCARD_COUNT // 2 if are_untrusted else MAX_DISCARD_COUNT
+
         def merge_discards(transaction: Transaction) -> None:
             stored = transaction.get_value(DISCARDS_KEY, list[Discard]) or []
             # A full list omits new discards, which then need a prune. It never forgets an acknowledged one.
