@@ -146,6 +146,9 @@ class DiskVolume:
         for name in ("tmp", QUARANTINE):
             (root / name).mkdir(parents=True, exist_ok=True)
         self._shards = {path.name for path in root.glob("??")}
+        # Agents in the node's group can open a file whose ID the site gave them, and can list none.
+        for name in ("tmp", QUARANTINE, *self._shards):
+            (root / name).chmod((root / name).stat().st_mode & (0o2710 if name in self._shards else 0o2700))
         if is_durable:
             # A killed process may have left a rename unsynced. This process may vouch for that file.
             for directory in (*(root / shard for shard in self._shards), root, root.parent):
@@ -158,7 +161,7 @@ class DiskVolume:
         shard = segment_id[:2]
         if shard not in self._shards or not (self.root / shard).is_dir():
             self._shards.discard(shard)
-            (self.root / shard).mkdir(exist_ok=True)
+            (self.root / shard).mkdir(mode=0o710, exist_ok=True)
             if self.is_durable:
                 sync_path(self.root)
             self._shards.add(shard)
