@@ -5,13 +5,13 @@ import time
 import pytest
 
 from replayhub.catalog.settings import Credential, RenewedToken, Settings
-from replayhub.transport.messages.access import InviteSite, JoinSite, RenewToken
-from replayhub.transport.messages.admin import AddHub, ListSettings
+from replayhub.transport.messages.access import InviteSite, JoinSite, RenewToken, SetSiteAccess
+from replayhub.transport.messages.admin import AddHub, ListSettings, PruneSegments
 from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, MAX_REVOKED_TOKEN_COUNT, Discard, SiteReport
 from replayhub.transport.messages.sync import DiskVersion
 from replayhub.transport.tokens import TOKEN_LIFETIME_SECONDS, hash_token
-from tests.harness import wait_until
-from tests.harness.access import create_channel, is_token_accepted
+from tests.harness import publish_saved, wait_until
+from tests.harness.access import create_channel, is_token_accepted, read_token
 from tests.harness.scripted_world import run_script
 
 
@@ -30,6 +30,20 @@ def test_tokens_expire_by_the_network_time(create_network):
     [renewal] = settings.get_all(RenewedToken).values()
     for setting in (settings.get(Credential, "joined"), settings.get(Credential, "added"), renewal):
         assert setting.expiry_time == pytest.approx(start_time + TOKEN_LIFETIME_SECONDS, abs=3600)
+
+
+def test_hub_that_can_no_longer_dial_receives_prunes_and_withdrawals(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    passive_hub, dialling_hub = network.hubs
+    segment_ids = publish_saved(network.open_agent("producer"), 2)
+    network.wait_until_listed(segment_ids)
+    network.partition_nodes([passive_hub], [dialling_hub], one_way=True)
+
+    dialling_hub.channel.call(PruneSegments(segment_ids[:1], "recalled"))
+    network.wait_until_listed(segment_ids[1:])
+    dialling_hub.channel.call(SetSiteAccess("site-1", "revoked"))
+
+    assert not is_token_accepted(passive_hub, read_token(network.sites[0]))
 
 
 def test_full_lists_of_a_void_report_evict_nothing_and_leave_capacity():

@@ -204,6 +204,7 @@ class Hub(Node):
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),
             is_drained=self.membership.is_drained(),
+            time=self.environment.get_wall_time(),
             unavailable_count=self.replicas.index.count_missing(UNAVAILABLE, LOST),
             lost_count=self.replicas.index.count_missing(LOST),
         )

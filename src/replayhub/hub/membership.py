@@ -63,7 +63,7 @@ class Membership:
         if any(member.url == request.url for member in self._settings.list_members()):
             raise ConflictError(f"Another member already has the URL {request.url}.")
         member = HubMember(name=request.name, url=request.url, capacity_bytes=request.capacity_bytes)
-        expiry_time = self._node.environment.get_wall_time() + TOKEN_LIFETIME_SECONDS
+        expiry_time = self._node.clock.get_time() + TOKEN_LIFETIME_SECONDS
         credential = Credential(
             name=request.name, role="hub", token_hashes=(request.token_hash,), expiry_time=expiry_time
         )
