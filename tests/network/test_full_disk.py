@@ -13,6 +13,7 @@ import pytest
 
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE
 from replayhub.errors import StorageFullError
+from replayhub.store.reserve import RESERVE_BYTES
 from replayhub.transport.messages.admin import PruneSegments
 from tests.harness import create_segment, get_sorted_ids, publish_saved, pull_segments, upload_segment, wait_until
 
@@ -117,6 +118,22 @@ def test_start_releases_the_reserve_before_it_creates_a_directory(start_network,
     restart_hub()
 
     network.wait_until_listed(segment_ids)
+
+
+def test_hub_syncs_and_restarts_each_time_that_its_disk_fills(start_network, rebuild_on_small_disk):
+    network = start_network(3, 1, site_config={"preferred_hub": "hub-2"})
+    hub, agent, segment_ids = network.hubs[0], network.open_agent("producer"), []
+    restart_hub = rebuild_on_small_disk(hub)
+    for _ in range(2):
+        wait_until(lambda: [path.stat().st_size for path in hub.data_path.glob("reserve")] == [RESERVE_BYTES])
+        for _ in range(2):
+            fill_disk(hub.data_path / "filler")
+            segment_ids += publish_saved(agent, 10)
+            network.wait_until_listed(segment_ids)
+            fill_disk(hub.data_path / "filler")
+            restart_hub()
+        (hub.data_path / "filler").unlink()
+    network.wait_until_settled(segment_ids)
 
 
 def test_full_site_refuses_publications_and_skips_no_delivery(start_network, rebuild_on_small_disk):

@@ -87,6 +87,8 @@ class SimulatedFile:
 
 
 class SimulatedVolume:
+    device_id = 0
+
     def __init__(self, disk, directory, generator, report_removal=lambda _segment_id, _inode, _operation: None):
         self.disk = disk
         self.directory = directory

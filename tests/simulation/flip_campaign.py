@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import contextlib
 import json
 import logging
 import multiprocessing
@@ -10,10 +11,31 @@ import traceback
 import warnings
 from collections import Counter
 
+from replayhub.catalog.database import DatabaseDamagedError
 from tests.harness.scripted_world import list_segment_ids, run_script
 from tests.simulation.page_damage import flip_catalog_bit
 
 STATES = ["stopped", "killed", "running"]
+
+
+@contextlib.contextmanager
+def suppress_damage():
+    with contextlib.suppress(DatabaseDamagedError):
+        yield
+
+
+def retry_damaged_reads(world):
+    """The checks read the nodes' databases directly. A read that finds damage stops the node, as a request would."""
+    find_unfinished_work = world._find_unfinished_work
+
+    def find_work_or_damage():
+        try:
+            yield from find_unfinished_work()
+        except DatabaseDamagedError as error:
+            yield str(error)
+
+    world._find_unfinished_work = find_work_or_damage
+    world.oracle._check_catalog = suppress_damage()(world.oracle._check_catalog)
 
 
 def run_flip(seed):
@@ -33,6 +55,7 @@ def run_flip(seed):
         generation = machine.node.disk.generation
         world.oracle.has_unrepaired_loss = True
         machine.disk_loss_count += 1
+        retry_damaged_reads(world)
         description = flip_catalog_bit(world, machine, state)
         await world.start_machines()
         live_ids += await world.save_segments(3)

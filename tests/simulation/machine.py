@@ -48,7 +48,8 @@ class Machine:
         if self.process:
             self.process.kill()
         for connection in filter(None, [self._database, self._inspection_connection]):
-            connection.close()
+            with contextlib.suppress(apsw.CorruptError):  # The last connection's checkpoint reads the WAL.
+                connection.close()
         self.process = self.node = self._database = self._inspection_connection = None
         if loses_power:
             self.disk.durable.lose_power(self._world.generator)

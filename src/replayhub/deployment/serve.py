@@ -209,6 +209,7 @@ class _NodeProcess:
     async def _wait_for_stop_or_deletion(self, stop_requested: asyncio.Event) -> None:
         inodes = self._data.list_inodes()
         while None not in inodes and inodes == await run_in_thread(self._data.list_inodes):
+            await run_in_thread(self._data.reserve.allocate_space)
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(stop_requested.wait(), DELETION_CHECK_INTERVAL_SECONDS)
                 return
@@ -219,12 +220,12 @@ class _NodeProcess:
         data = self._data
         data.check_locked()
         self._ownership.check_volumes()
-        data.allocate_reserve()  # On a full disk this releases it, and the volumes need that space for directories.
+        data.reserve.delete_file()  # A start on a full disk needs its space. The running node allocates it again.
         durable_volume = DiskVolume(data.path / "segments", is_durable=True)
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         migrate_catalog(data.database_path)
-        database = Database(data.database_path, run_in_thread, data.marker.record_commit, data.release_reserve)
+        database = Database(data.database_path, run_in_thread, data.marker.record_commit, data.reserve.release_space)
         with contextlib.closing(database):
             self._ownership.check_database(database)
             yield Environment(

@@ -62,7 +62,8 @@ class ReplicaStore:
         return self._storage_cap - self.index.get_stored_bytes() - self._reserved_bytes
 
     def get_spare_bytes(self) -> int:
-        disk_bytes = self._files.get_spare_bytes() + self._node.cache.used_bytes
+        cache = self._node.cache
+        disk_bytes = self._files.get_spare_bytes() + (cache.used_bytes if cache.shares_disk else 0)
         cap_bytes = self.get_bytes_under_cap()
         return disk_bytes if cap_bytes is None else min(disk_bytes, cap_bytes)
 

@@ -67,6 +67,7 @@ class Node(abc.ABC):
         self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking)
         cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking)
         self.cache = SegmentCache(cache_files, self.get_cache_capacity, self.catalog.check_not_pruned)
+        self.cache.shares_disk = environment.cache_volume.device_id == environment.durable_volume.device_id
         self.throughput = ThroughputMonitor()
         self.fetcher = SegmentFetcher(self.catalog, self.cache, self.throughput, self.list_sources, self.start_task)
         self._prune_cleanup = PruneCleanup(self.catalog, self.cache, self.durable_files)

@@ -38,6 +38,7 @@ class SegmentCache:
         self.get_capacity_bytes = get_capacity_bytes
         self.find_readers: Callable[[str], set[str]] = lambda _segment_id: set()  # Who has yet to read an entry.
         self.used_bytes = 0
+        self.shares_disk = True  # An eviction frees space for replicas or the outbox.
         self._volume = files.volume
         self._check_not_pruned = check_not_pruned
         self._entries: OrderedDict[str, CacheEntry] = OrderedDict()  # Least recently used first.
@@ -129,7 +130,7 @@ class SegmentCache:
         return any(not others or readers - others for _, others in self._generate_eviction_candidates())
 
     async def reclaim_space(self, size: int, extra_disk_bytes: int = 0) -> None:
-        """Evict entries until `size` bytes fit in the cache, and `extra_disk_bytes` more on its disk."""
+        """Evict entries until `size` bytes fit in the cache, and `extra_disk_bytes` more on the durable volume."""
         excess_bytes = self._get_excess_bytes(size, extra_disk_bytes)
         while excess_bytes > 0 and (candidates := list(self._generate_eviction_candidates())):
             victim, _ = min(candidates, key=lambda candidate: len(candidate[1]))
@@ -156,7 +157,7 @@ class SegmentCache:
 
     def _get_excess_bytes(self, size: int, extra_disk_bytes: int = 0) -> int:
         over_capacity = self.used_bytes + self.files.incoming_bytes + size - self.get_capacity_bytes()
-        over_disk = size + extra_disk_bytes + CATALOG_RESERVE_BYTES - self.files.get_spare_bytes()
+        over_disk = size + self.shares_disk * extra_disk_bytes + CATALOG_RESERVE_BYTES - self.files.get_spare_bytes()
         return max(over_capacity, over_disk, len(self._entries) - MAX_ENTRY_COUNT)
 
     def _generate_eviction_candidates(self) -> Iterator[tuple[str, set[str]]]:

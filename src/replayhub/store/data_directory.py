@@ -4,13 +4,11 @@ import contextlib
 import fcntl
 import io
 import os
-import shutil
 from pathlib import Path
 
 from replayhub.errors import ConfigurationError
 from replayhub.store.marker import Marker
-
-RESERVE_FILE_BYTES = 24 * 1024 * 1024
+from replayhub.store.reserve import ReserveFile
 
 _WATCHED_NAMES = ("catalog.db", "catalog.db-wal", "segments/tmp", "cache/tmp")
 
@@ -29,6 +27,7 @@ class DataDirectory:
     def __init__(self, path: Path, *, rebuild: bool = False) -> None:
         self.path = path
         self.database_path = path / "catalog.db"
+        self.reserve = ReserveFile(path / "reserve")
         if not rebuild and not (path / "identity").exists() and not self.database_path.exists():
             raise ConfigurationError(
                 f"The data directory {path} is missing or empty. If its disk is not mounted, mount it. "
@@ -71,14 +70,3 @@ class DataDirectory:
             with contextlib.suppress(FileNotFoundError):
                 (self.path / f"catalog.db{suffix}").replace(self.path / f"damaged.db{suffix}")
         return self.path / "damaged.db"
-
-    def allocate_reserve(self) -> None:
-        """Hold some disk space back for the catalog, in case another program fills the disk."""
-        if shutil.disk_usage(self.path).free < 2 * RESERVE_FILE_BYTES:
-            self.release_reserve()
-            return
-        with self._open_file("reserve") as file:
-            os.posix_fallocate(file.fileno(), 0, RESERVE_FILE_BYTES)
-
-    def release_reserve(self) -> None:
-        (self.path / "reserve").unlink(missing_ok=True)  # The file holds no data.

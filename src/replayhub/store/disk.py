@@ -14,6 +14,7 @@ from typing import Self
 from replayhub.errors import StorageFullError
 from replayhub.names import is_segment_id
 from replayhub.store.blocks import BLOCK_BYTES, allocate_block, slice_block
+from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.store.volume import QUARANTINE, Chunk, DiskError, FileStatus
 
 MAX_QUARANTINED_FILE_COUNT = 100
@@ -149,6 +150,7 @@ class DiskVolume:
         # Agents in the node's group can open a file whose ID the site gave them, and can list none.
         for name in ("tmp", QUARANTINE, *self._shards):
             (root / name).chmod((root / name).stat().st_mode & (0o2710 if name in self._shards else 0o2700))
+        self.device_id = root.stat().st_dev
         if is_durable:
             # A killed process may have left a rename unsynced. This process may vouch for that file.
             for directory in (*(root / shard for shard in self._shards), root, root.parent):
@@ -211,8 +213,21 @@ class DiskVolume:
 
     @translate_os_errors()
     def move_file(self, segment_id: str, destination: Self) -> None:
-        with contextlib.suppress(FileNotFoundError):
-            Path(self.get_path(segment_id)).replace(destination.prepare_path(segment_id))
+        path = Path(self.get_path(segment_id))
+        try:
+            path.replace(destination.prepare_path(segment_id))
+        except OSError:  # Usually EXDEV: `destination` is on another file system.
+            with contextlib.suppress(OSError, DiskError, StorageFullError):
+                destination._copy_file(path)
+            # The caller has given up this copy, and no promise counts a cached one.
+            path.unlink(missing_ok=True)
+
+    def _copy_file(self, source_path: Path) -> None:
+        if source_path.stat().st_size + CATALOG_RESERVE_BYTES <= self.get_free_bytes():
+            with source_path.open("rb") as source, contextlib.closing(self.create_temporary_file()) as copy:
+                while chunk := source.read(BLOCK_BYTES):
+                    copy.write(source.tell() - len(chunk), chunk)
+                copy.publish(source_path.name)
 
     @translate_os_errors()
     def delete_files(self, segment_ids: Iterable[str]) -> None:

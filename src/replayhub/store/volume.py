@@ -52,6 +52,8 @@ class TemporaryFile(ReadableFile, Protocol):
 
 
 class Volume(Protocol):
+    device_id: int  # Volumes with the same one share their free space.
+
     def create_temporary_file(self) -> TemporaryFile: ...
 
     def open_file(self, segment_id: str) -> ReadableFile | None: ...
@@ -72,7 +74,7 @@ class Volume(Protocol):
         """Make the directory entries of `segment_ids`, or their absence, durable."""
 
     def move_file(self, segment_id: str, destination: Self) -> None:
-        """Move a file, if it exists, to another volume of the same node."""
+        """Move a file, if it exists, to the cache volume. If that has no space for it, only delete it."""
 
     def delete_files(self, segment_ids: Iterable[str]) -> None:
         """Delete the files of `segment_ids`, quarantined ones included."""

@@ -11,6 +11,7 @@ from typing import Any, Protocol
 import msgspec
 from granian.rsgi import Scope
 
+from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.concurrency import Signal, cancel_tasks
 from replayhub.errors import (
     AuthenticationError,
@@ -117,6 +118,8 @@ class Application:
             if isinstance(error, AuthenticationError):
                 self._refusal_log.record_refusal(scope.client, error)
             exchange.send_error(error)
+        except DatabaseDamagedError:
+            exchange.send_error(UnavailableError("The node's catalog is damaged, and is being rebuilt. Retry."))
         except Exception:
             logger.exception("Unexpected error in %s %r", scope.method, scope.path)
             exchange.send_error(UnavailableError("Internal error. The node's log has the details."))
