@@ -9,7 +9,7 @@ epoch locked the operator out.
 
 ## Options
 
-These were compared by reasoning; only the last two were built.
+These were compared by reasoning; only the last three were built.
 
 | Option | Result |
 |---|---|
@@ -18,7 +18,8 @@ These were compared by reasoning; only the last two were built.
 | Drop every record that the old token authorised | It also drops revocations, and a dropped reissue restores a leaked token. |
 | Sign records with a key of the operator | It would also stop a removed hub's server, but existing networks have no such key online. |
 | The replacement ratifies the grants that it knows; others read as withdrawn | Chosen. It needs only the winning record of each key, so it is independent of order and works from `node.json`. |
-| Take settings only from responses | Chosen. A token alone then writes no setting. A hub that can dial no peer receives none. |
+| Take settings only from responses | A token alone could still prune, and a hub that could no longer dial received no withdrawal. |
+| Pushed settings and prunes must repeat a nonce from the sender's own responses | Chosen. The nonce ends with either process. A signature with the TLS key would also cover a link that is one-way from the start. |
 
 Two replacements of one token are causally symmetric, so no ordering by knowledge can tell the operator from a thief.
 The earlier one wins: the hubs' clocks set the times, and the holder of a token does not control them.
@@ -34,4 +35,5 @@ A million rejected IDs are 32 MB, twice the message limit, so they travel as dot
 remove the size limit altogether, but a report would no longer be one atomic state.
 
 Deleting the whole report at a reissue was the first plan. But restoring an old backup needs a reissue, and that backup
-would then upload discarded segments and accept a replaced agent token. So those two lists remain.
+would then upload discarded segments and accept a replaced agent token. So those two lists remain. A forged full list
+then blocked later discards, so a site retains a void report's entries last, and its discards in half of the list.
