@@ -57,7 +57,7 @@ def test_foreign_directories_without_an_owner_are_refused(start_network, tmp_pat
     network.wait_until_listed(segment_ids)
 
 
-@pytest.mark.parametrize("is_peer_rebuilt", [False])
+@pytest.mark.parametrize("is_peer_rebuilt", [False, True])
 def test_empty_peer_confirms_a_directory_only_if_it_lost_its_own(create_network, tmp_path, is_peer_rebuilt):
     shutil.unpack_archive(UNOWNED_ARCHIVE_PATH, tmp_path)
     hub, peer = create_network(2, 1).hubs

@@ -249,6 +249,9 @@ class Settings:
         """Return the active and leaving hubs, ordered by name."""
         return [member for _, member in sorted(self.get_all(HubMember).items()) if member.state != "removed"]
 
+    def list_removed_hub_names(self) -> list[str]:
+        return sorted(name for name, member in self.get_all(HubMember).items() if member.state == "removed")
+
     def get_access_state(self, site_name: str) -> AccessState:
         access = self.get(SiteAccess, site_name)
         return access.state if access else "active"

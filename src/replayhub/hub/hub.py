@@ -26,6 +26,7 @@ from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.record_ties import TieBreaker
+from replayhub.hub.removal_syncs import RemovalSyncs
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
@@ -96,6 +97,7 @@ class Hub(Node):
             environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
         )
         self.readiness = Readiness(self, self.scrubber.adopt_all_files)
+        self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.reports = SiteReports(self, self.author)
         self.retention = retention.Retention(
@@ -121,6 +123,7 @@ class Hub(Node):
             sync.Sync: Route(HUBS + SITES, self.sync.handle_sync, needs_readiness=False),
             sync.GetRecords: Route(HUBS + SITES, catalog.handle_get_records),
             sync.GetRangeHashes: Route(HUBS + SITES, catalog.handle_get_range_hashes),
+            recovery.GetRemovalSync: Route(SITES, self.removal_syncs.handle_get),
             recovery.SwapDiskState: Route(HUBS + SITES, DiskStates(self.database, self.links).handle_swap),
             replication.SurveyReplicas: Route(HUBS, self.surveyor.handle_survey),
             replication.VouchForReplicas: Route(HUBS, self._handle_vouch),
@@ -159,6 +162,7 @@ class Hub(Node):
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
         return [
             self.links.run_for_each(self.sync.maintain_link),
+            self.links.run_for_each(self.removal_syncs.track_peer),
             self.rollback_check.run(),
             self.readiness.complete_startup(),
             self.scheduler.grant_turns(),
@@ -201,6 +205,7 @@ class Hub(Node):
             name=self.name,
             disk=self.disk.get_version(),
             is_ready=self.is_ready,
+            is_recovering=self.disk.is_recovering,
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),
             is_drained=self.membership.is_drained(),

@@ -15,9 +15,11 @@ from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.discards import Discarder
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.report_contents import import_rejections
+from replayhub.transport.messages.recovery import GetRemovalSync
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
 REGISTRATION_HEDGE_SECONDS = 2.0
+CATCH_UP_TIMEOUT_SECONDS = 10.0
 
 
 def is_registered(node: Node) -> bool:
@@ -83,6 +85,8 @@ class SiteRecovery:
         generation, links = self._node.disk.generation, list(self._links)
         self._exchange_counts = {link: link.exchange_count for link in links}
         await self._links.changed.wait_until(lambda: len(self.list_awaited_hubs()) <= 1 or links != list(self._links))
+        for hub_name in self.list_awaited_hubs():
+            await self._check_hub_is_redundant(hub_name)
         await self._node.rollback_check.wait_for_reachable_hubs()  # A later answer would begin another recovery.
         if links != list(self._links) or self._catalog.has_damaged_settings:
             return  # A hub that left may have passed its records to hubs that were already read.
@@ -107,6 +111,16 @@ class SiteRecovery:
         )
         await self._tokens.revoke_hashes([item for report in valid for item in report.revoked_token_hashes])
         await self._tokens.revoke_untrusted_hashes([item for report in void for item in report.revoked_token_hashes])
+
+    async def _check_hub_is_redundant(self, hub_name: str) -> None:
+        """Raise UnavailableError if a hub may hold records whose only other copy was on a removed hub."""
+        if removed_names := set(self._catalog.settings.list_removed_hub_names()):
+            responses = await call_each(self._links.list_reachable(), GetRemovalSync(hub_name))
+            vectors = [item.heads for item in responses.values() if removed_names.issubset(item.removed_names)]
+            if not vectors or not await self._catalog.changed.wait_until(
+                lambda: any(covers(self._catalog.vector.heads, heads) for heads in vectors), CATCH_UP_TIMEOUT_SECONDS
+            ):
+                raise UnavailableError(f"The recovery needs {hub_name}, which has not synced since a hub was removed.")
 
     async def _restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
         """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""

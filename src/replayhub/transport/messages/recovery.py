@@ -4,6 +4,8 @@ from typing import Annotated
 
 import msgspec
 
+from replayhub.catalog.vectors import Heads
+from replayhub.names import Name
 from replayhub.transport.messages.base import Count, Request
 from replayhub.transport.messages.sync import DiskVersion
 
@@ -26,3 +28,12 @@ class SwapDiskState(Request[WitnessedDisk]):
 
     state: DiskState
     expected: DiskState | None = None
+
+
+class RemovalSync(msgspec.Struct):
+    removed_names: list[str]  # The hubs after whose removal this one has read all of the peer's records.
+    heads: Heads  # Covers those records.
+
+
+class GetRemovalSync(Request[RemovalSync]):
+    peer_name: Name

@@ -1,0 +1,58 @@
+"""A recovering site skips an unreachable hub only if every record of that hub has a second copy (R16)."""
+
+import asyncio
+
+from replayhub.catalog.settings import HubMember
+from tests.harness.scripted_world import list_segment_ids, run_script
+
+
+async def remove_dead_hub(world, hub, dead_hub):
+    world.oracle.has_unrepaired_loss = True
+    world.destroy_machine(dead_hub)
+    await asyncio.sleep(10)
+    removal = HubMember(name=dead_hub.name, url=f"https://{dead_hub.name}", state="removed")
+    await hub.process.start_task(hub.node.author.publish_settings([removal], "admin", "host lost"))
+
+
+def test_site_waits_for_a_hub_that_may_hold_the_last_copy_of_a_removed_hubs_records():
+    async def run_scenario(world):
+        (offline_hub, dead_hub, other_hub, _), site = world.hubs, world.sites[0]
+        (pruned_id,) = await world.save_segments(1)
+        world.partition_machines([offline_hub, dead_hub, site])
+        await asyncio.sleep(10)
+        await world.prune_segments(offline_hub, [pruned_id])
+        await world.publish_segment(upload := world.create_upload(99), site)
+        await world.wait_until(lambda: list_segment_ids(site) == {upload.id})
+        offline_hub.crash()
+        dead_hub.crash()
+        site.replace_disk()
+        world.network.dropped_pairs.clear()
+        site.start()
+
+        await remove_dead_hub(world, other_hub, dead_hub)
+        await asyncio.sleep(30)
+        assert not site.node.is_ready
+        assert offline_hub.name in site.node.get_status().waiting_for
+
+        offline_hub.start()
+        await world.wait_until(lambda: site.node.is_ready)
+        assert list_segment_ids(site) == {upload.id}
+
+    run_script(run_scenario, hub_count=4)
+
+
+def test_site_skips_a_hub_that_has_synced_since_the_removal():
+    async def run_scenario(world):
+        (_offline_hub, dead_hub, *other_hubs), site = world.hubs, world.sites[0]
+        segment_ids = await world.save_segments(2)
+        await remove_dead_hub(world, other_hubs[0], dead_hub)
+        await asyncio.sleep(10)
+        for hub in world.hubs:
+            hub.crash()
+        site.replace_disk()
+        for machine in (*other_hubs, site):
+            machine.start()
+        await world.wait_until(lambda: site.node and site.node.is_ready)
+        assert list_segment_ids(site) == set(segment_ids)
+
+    run_script(run_scenario, hub_count=4)
