@@ -59,6 +59,7 @@ def test_damaged_counters_and_indexes_are_derived_again(directory, expected_tabl
         "UPDATE streams SET effective_head = effective_head + 1",
         "UPDATE site_reports SET report = substr(report, 2)",
         "PRAGMA writable_schema = on; UPDATE sqlite_schema SET sql = replace(sql, 'bytes - old', 'bytes + old')",
+        "UPDATE node_state SET key = CAST(x'ff' AS TEXT) WHERE key = 'commit_count'",
         "PRAGMA user_version = 3",
     ],
 )

@@ -58,7 +58,8 @@ UPDATE gaps SET bits = bits & coalesce((
     FROM streams WHERE number = block >> 27), 0);
 UPDATE gaps SET bits = bits & ~coalesce((
     SELECT sum(1 << (position & 31)) FROM records WHERE position BETWEEN block << 5 AND (block << 5) + 31), 0);
-DELETE FROM hourly_output;  -- It only estimates a rate, and cannot be derived from the adds that remain.
+-- It only estimates a rate, and cannot be derived from the adds that remain. The node creates it again.
+DROP TABLE IF EXISTS hourly_output;
 """
 _HUB_SQL = """
 DELETE FROM home_segments;
@@ -137,8 +138,10 @@ def _copy_verified_file(path: Path, new_path: Path) -> None:
 
 def _rebuild_derived_rows(connection: apsw.Connection) -> None:
     tables = _list_tables(connection)
+    keys = {key for (key,) in connection.execute("SELECT key FROM node_state")}
     enable_table_checksums(connection)
     for table in sorted({"node_state", "streams", "cursors", "removed_agents"}.intersection(tables)):
+        _require_intact(f"checksum/{table}" in keys, f"the checksum of the table {table}")
         condition = "typeof({row}.value) != 'integer'" if table == "node_state" else "true"
         _require_intact(maintain_table_checksum(connection, table, condition), f"the table {table}")
 
