@@ -35,7 +35,8 @@ def test_an_unsent_entry_needs_a_prune_only_after_a_restart(start_network, resta
     wait_until(lambda: (status := site.get_status()).held_count == 1 and all(link.is_up for link in status.links))
     unconfirmed = run_cli("outbox", "discard", "--all", "--kit", network.get_agent_kit(), expected_exit_code=1)
     assert "--yes" in unconfirmed.stderr
-    assert discard_entries(network, "--task", "spleen", expected_exit_code=0)["discarded_ids"] == []
+    arguments = ["--task", "spleen", "--yes", "--kit", network.get_agent_kit()]
+    assert "--task spleen" in run_cli("outbox", "discard", *arguments, expected_exit_code=1).stderr
 
     result = discard_entries(network, "--held", expected_exit_code=int(restarts))
     assert result == {"discarded_ids": [receipt.segment_id], "needs_prune_ids": [receipt.segment_id] * restarts}

@@ -57,12 +57,14 @@ class Add(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Prune(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Removes segments permanently. The packed IDs are all that remains of them after collection."""
+    """Removes segments permanently. This record is all that remains of them after collection."""
 
     packed_ids: bytes
     actor: str
     reason: str
     time: float
+    tasks: tuple[str, ...] = ()  # The distinct names in the segments' adds, which tell a recalled name from a typo.
+    agents: tuple[str, ...] = ()
 
     @property
     def ids(self) -> list[str]:

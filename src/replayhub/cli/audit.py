@@ -5,11 +5,10 @@ from pathlib import Path
 import click
 import msgspec
 
-from replayhub.catalog.vectors import Heads
 from replayhub.cli import options
 from replayhub.cli.output import Progress, format_json, format_table, format_timestamp
 from replayhub.client.network import NetworkClient
-from replayhub.transport.messages.access import ListAuditEvents
+from replayhub.client.selectors import iterate_audit_events
 from replayhub.units import format_count
 
 
@@ -26,19 +25,15 @@ def command(kit_path: Path, hub_name: str | None, since: float | None, timeout_s
     """
     hub = NetworkClient.from_admin_kit(kit_path, timeout_seconds).select_ready_hub(hub_name)
     events = []
-    heads: Heads | None = {}
     with Progress() as progress:
-        while heads is not None:
-            page = hub.call(ListAuditEvents(heads))
-            heads = page.next_heads
-            for event in page.events:
-                if since is not None and event.time < since:
-                    continue
-                if as_json:
-                    click.echo(format_json(event))
-                else:
-                    events.append(msgspec.structs.replace(event, segment_ids=[]))
-                    progress.show_message(f"Read {format_count(len(events), 'event')}")
+        for event in iterate_audit_events(hub):
+            if since is not None and event.time < since:
+                continue
+            if as_json:
+                click.echo(format_json(event))
+            else:
+                events.append(msgspec.structs.replace(event, segment_ids=[]))
+                progress.show_message(f"Read {format_count(len(events), 'event')}")
     if not as_json:
         events.sort(key=lambda event: event.time)
         rows = [(format_timestamp(item.time), item.actor, item.action, item.subject, item.reason) for item in events]

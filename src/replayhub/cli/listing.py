@@ -10,6 +10,8 @@ from replayhub.cli.options import create_timeout_option, hub_option, json_option
 from replayhub.cli.output import format_json, format_timestamp
 from replayhub.client.listing import prefetch_pages
 from replayhub.client.network import NetworkClient
+from replayhub.client.selectors import check_names, iterate_hub_names
+from replayhub.errors import NotFoundError
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 from replayhub.units import format_size
@@ -40,11 +42,17 @@ def command(
     client = NetworkClient(load_kit(kit_path), timeout_seconds)
     client.check_site_names(sites)
     hub = client.select_ready_hub(hub_name)
+    check_names(tasks, (), iterate_hub_names(hub))
+    # An agent's kit knows the other sites only from their segments.
+    unknown_sites = set(sites) - {client.site_status.name} if client.site_status else set()
     request = ListSegments(SegmentFilter(list(tasks) or None, list(sites) or None))
     format_entry = format_json if as_json else _format_entry
     for page in prefetch_pages(hub.call, request):
         sys.stdout.write("".join([f"{format_entry(entry)}\n" for entry in page.segments]))
+        unknown_sites.difference_update(entry.site for entry in page.segments)
     sys.stdout.flush()
+    if unknown_sites:
+        raise NotFoundError(f"No segment matches --site {min(unknown_sites)}. Only admin.toml can check its spelling.")
 
 
 def _format_entry(entry: SegmentEntry) -> str:

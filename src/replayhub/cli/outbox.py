@@ -10,6 +10,7 @@ from replayhub.cli import options
 from replayhub.cli.output import Progress, format_json, format_table, print_result, require_confirmation
 from replayhub.client.connection import NodeConnection
 from replayhub.client.listing import iterate_pages
+from replayhub.client.selectors import check_names, iterate_site_names
 from replayhub.errors import NotFoundError
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.safety import (
@@ -120,6 +121,7 @@ def discard_entries(
     if bool(segment_ids) == bool(tasks or agent_name or only_held or selects_all):
         raise click.UsageError("Give either IDs, or at least one of --task, --agent, --held and --all.")
     connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
+    check_names(tasks, [agent_name] if agent_name else [], iterate_site_names(connection))
     selected_ids = sorted(set(segment_ids)) or [
         entry.id
         for entry in _iterate_outbox(connection)

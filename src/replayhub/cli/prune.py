@@ -14,7 +14,8 @@ from replayhub.cli.output import Progress, print_result, require_confirmation
 from replayhub.client.clocks import compute_prune_cutoff
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, wait_for_propagation
-from replayhub.errors import ConflictError
+from replayhub.client.selectors import check_names, iterate_hub_names
+from replayhub.errors import ConflictError, NotFoundError
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.admin import Propagation
 from replayhub.transport.messages.status import SegmentFilter
@@ -82,6 +83,7 @@ def command(
     client.check_site_names(sites)
     hub = client.select_ready_hub(hub_name)
     segment_filter = msgspec.structs.replace(segment_filter, until=compute_prune_cutoff(client, until, min_age_seconds))
+    check_names(tasks, agents, iterate_hub_names(hub))
     plan = PrunePlan(hub, progress.show_message)
     with progress:
         if explicit_ids is not None and segment_filter == SegmentFilter():
@@ -92,6 +94,8 @@ def command(
     click.echo(_format_preview(plan.preview, hub.name), err=as_json)
     if expect_count not in (None, count):
         raise ConflictError(f"--expect-count is {expect_count}, but the count is {count}. Nothing was pruned.")
+    if not count and not dry_run and expect_count is None and cutoff_time is None:  # --older-than is run periodically.
+        raise NotFoundError("The selectors match no segment. If that is expected, pass --expect-count 0.")
 
     propagation, summary = Propagation([], []), "Nothing was pruned."
     if count and reason and not dry_run:

@@ -32,7 +32,7 @@ def _decode_event(stream: int, body: bytes) -> AuditEvent | None:
     if get_kind(stream) == Kind.PRUNE:
         prune = decode_prune(body)
         subject = format_count(len(prune.ids), "segment")
-        return AuditEvent(prune.time, prune.actor, "prune", subject, prune.reason, prune.ids)
+        return AuditEvent(prune.time, prune.actor, "prune", subject, prune.reason, prune.ids, prune.tasks, prune.agents)
     setting = settings.decode_setting(body)
     if setting is None or (action := _describe_action(setting)) is None:
         return None

@@ -50,8 +50,11 @@ class RecordAuthor:
             await asyncio.sleep(min(busy_seconds, MAX_PRUNE_PAUSE_SECONDS))
             start_time = get_time()
             batch = set(segment_ids[start : start + record_size])
-            if new_ids := sorted(batch - self._catalog.look_up(batch).prunes.keys()):
-                prune = Prune(pack_ids(new_ids), actor, reason, self._get_wall_time())
+            lookup = self._catalog.look_up(batch)
+            if new_ids := sorted(batch - lookup.prunes.keys()):
+                adds = [add for segment_adds in lookup.adds.values() for add in segment_adds.values()]
+                tasks, agents = tuple(sorted({add.task for add in adds})), tuple(sorted({add.agent for add in adds}))
+                prune = Prune(pack_ids(new_ids), actor, reason, self._get_wall_time(), tasks, agents)
                 dot = await self.publish_records(Kind.PRUNE, [prune])
             busy_seconds = get_time() - start_time
         return dot

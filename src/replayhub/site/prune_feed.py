@@ -25,5 +25,7 @@ def list_prunes(catalog: Catalog, since: str | None) -> PrunePage:
     runs, is_complete = read_delta(catalog, catalog.get_heads(Kind.PRUNE), heads, PAGE_ID_COUNT)
     heads |= {run.stream: run.last_sequence for run in runs}
     prunes = (decode_prune(body) for run in runs for body in run.bodies if body)
-    entries = [PruneEntry(prune.ids, prune.actor, prune.reason, prune.time) for prune in prunes]
+    entries = [
+        PruneEntry(prune.ids, prune.actor, prune.reason, prune.time, prune.tasks, prune.agents) for prune in prunes
+    ]
     return PrunePage(entries, "v1." + base64.b64encode(msgspec.msgpack.encode(heads)).decode(), is_complete)

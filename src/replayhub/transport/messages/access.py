@@ -54,6 +54,8 @@ class AuditEvent(msgspec.Struct):
     subject: str
     reason: str
     segment_ids: list[str] = []
+    tasks: tuple[str, ...] = ()  # The distinct names among the pruned segments.
+    agents: tuple[str, ...] = ()
 
 
 class AuditPage(msgspec.Struct):

@@ -134,6 +134,8 @@ class PruneEntry(msgspec.Struct):
     actor: str
     reason: str
     time: float
+    tasks: tuple[str, ...] = ()  # The distinct names among the pruned segments.
+    agents: tuple[str, ...] = ()
 
 
 class PrunePage(msgspec.Struct):
