@@ -10,8 +10,8 @@ from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.admin import AuditCatalog, PruneSegments
 from replayhub.transport.messages.base import Upload
 from tests.simulation.agent import AGENT_TOKEN, yield_once
-from tests.simulation.faults import OPERATOR_TOKEN
 from tests.simulation.network import SimulatedChannel
+from tests.simulation.operator import OPERATOR_TOKEN
 from tests.simulation.oracle import list_live_adds
 from tests.simulation.world import CONVERGENCE_SECONDS, REPAIR_SECONDS, World, run_simulation
 

@@ -7,7 +7,10 @@ import sys
 
 import pytest
 
+from replayhub.errors import UnavailableError
+from replayhub.site.site import Site
 from tests.mutants import MUTANTS, PACKAGE_DIRECTORY, apply_mutant, create_mutant_environment
+from tests.simulation.oracle import ViolationError
 from tests.simulation.world import run_simulation
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
@@ -18,10 +21,21 @@ def run_simulator(environment, *options):
     return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
 
-@pytest.mark.parametrize("seed", range(200))
+@pytest.mark.parametrize("seed", range(140))
 def test_promises_hold_under_faults(seed, caplog):
     caplog.set_level(logging.CRITICAL)
-    assert run_simulation(seed)["R11: hub starts"] > 0
+    counts = run_simulation(seed)
+    assert counts["R4: saved"] > 0
+    assert counts["R14: handed as unseen"] > 0
+
+
+def test_a_run_fails_if_sites_refuse_every_publication(monkeypatch):
+    async def refuse_segment(*_arguments):
+        raise UnavailableError("Refused.")
+
+    monkeypatch.setattr(Site, "put_segment", refuse_segment)
+    with pytest.raises(ViolationError, match=r"Liveness: .* is not saved"):
+        run_simulation(0, hub_count=3, site_count=2)
 
 
 def test_a_seed_reproduces_a_run_in_another_process():

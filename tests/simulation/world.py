@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import contextvars
 import functools
+import itertools
 import logging
 import random
 import tempfile
@@ -19,10 +20,11 @@ from replayhub.hub.hub import Hub, HubOptions
 from replayhub.site.site import Site, SiteOptions
 from replayhub.transport.tokens import hash_token
 from tests.simulation.agent import AGENT_TOKEN, SimulatedAgent
-from tests.simulation.faults import OPERATOR_TOKEN, FaultInjector
+from tests.simulation.faults import STORAGE_CAP_BYTES, FaultInjector
 from tests.simulation.loop import Process, SimulatedLoop
 from tests.simulation.machine import Machine
 from tests.simulation.network import Network
+from tests.simulation.operator import OPERATOR_TOKEN, SimulatedOperator
 from tests.simulation.oracle import Oracle, ViolationError, list_live_adds
 
 logger = logging.getLogger(__name__)
@@ -44,8 +46,10 @@ class World:
         self.oracle = Oracle(self)
         self.client_process = Process(self.loop, "clients")
         self.machines = {}
+        self.hub_options = {}  # For each hub's next start.
         self.is_under_load = True
-        self.storage_cap = self._draw_parameter("storage_cap", [None, None, 25_000])
+        self.allow_shrink = True  # Whether the operator consents to changes that prune.
+        self.storage_cap = self._draw_parameter("storage_cap", [None, None, STORAGE_CAP_BYTES])
         hub_names = [f"hub-{index}" for index in range(self._draw_parameter("hub_count", [3, 3, 4, 4, 6]))]
         site_names = [f"site-{index}" for index in range(self._draw_parameter("site_count", [2, 3]))]
         members = [HubMember(name=name, url=f"https://{name}") for name in hub_names]
@@ -64,18 +68,18 @@ class World:
         return [machine for machine in self.machines.values() if machine.is_hub]
 
     def create_hub(self, name, settings):
-        options = HubOptions(
+        self.hub_options[name] = HubOptions(
             name,
             settings,
             storage_cap=self.storage_cap,
-            allow_shrink=True,
+            allow_shrink=self.allow_shrink,
             repair_delay_seconds=self._draw_parameter("repair_delay_seconds", [1, 5, 600]),
             cache_bytes=self.generator.choice([3000, 10**6]),
             scrub_interval_seconds=20,
         )
 
         def create_node(environment, bootstrap_settings):
-            return Hub(environment, replace(options, initial_settings=bootstrap_settings))
+            return Hub(environment, replace(self.hub_options[name], initial_settings=bootstrap_settings))
 
         self.machines[name] = Machine(self, name, create_node, settings)
         return self.machines[name]
@@ -107,20 +111,32 @@ class World:
     def log(self, *details):
         logger.info(" ".join(["%s"] * len(details)), *details)
 
+    def record_fault(self, name, *details):
+        self.counts[f"fault: {name}"] += 1
+        self.log(name, *details)
+
     async def run_scenario(self):
+        operator = SimulatedOperator(self)
+        self.client_process.start_task(operator.destroy_removed_hubs())
         for machine in self.machines.values():
             machine.start()
         self.network.fault_probability = self.generator.choice([0, 0.003, 0.03])
         workloads = [self.client_process.start_task(agent.run_workload()) for agent in self.agents]
-        faults = self.client_process.start_task(FaultInjector(self).run_faults())
+        faults = self.client_process.start_task(FaultInjector(self, operator).run_faults())
         await asyncio.sleep(self.generator.choice([10, 20, 40]))
         self.is_under_load, self.network.fault_probability = False, 0.0
-        await self._wait_until(
-            lambda: [] if faults.done() else ["R13: a membership change has stalled"], REPAIR_SECONDS
-        )
+
+        def find_stalled_changes():
+            if not faults.done() or operator.list_leaving_names():
+                yield "R13: a membership change or the recovery from a rollback has stalled"
+
+        await self._wait_until(find_stalled_changes, REPAIR_SECONDS)
         self.log("faults have stopped")
         await self._wait_until(functools.partial(self._find_unlisted, set(self.oracle.saved_ids)), CONVERGENCE_SECONDS)
         await asyncio.gather(*workloads)
+        await self._wait_until(find_stalled_changes, REPAIR_SECONDS)  # A pending removal may have taken effect.
+        if self.generator.random() < 0.5:
+            await self._check_partial_connectivity()
         await self._save_new_segments(self.agents)
         await self._wait_until(self._find_unfinished_work, REPAIR_SECONDS)
         for agent in self.agents:
@@ -128,6 +144,21 @@ class World:
         if not any(agent.learned_ids for agent in self.agents):
             raise ViolationError("Liveness: no agent was handed any segment")
         await self._wait_until_idle()
+
+    async def _check_partial_connectivity(self):
+        """Cut random pairs of nodes. A site that reaches a hub with a peer must still save, and copying must end."""
+        pairs = [pair for pair in itertools.combinations(self.machines, 2) if self.generator.random() < 0.3]
+        self.record_fault("lasting partial partition", pairs)
+        cut_pairs = self.generator.choice([self.network.dropped_pairs, self.network.refused_pairs])
+        cut_pairs.update(pairs, (pair[::-1] for pair in pairs))
+
+        def list_peers(machine):
+            return [hub for hub in self.hubs if hub is not machine and (machine.name, hub.name) not in cut_pairs]
+
+        await self._save_new_segments([agent for agent in self.agents if any(map(list_peers, list_peers(agent.site)))])
+        await self._wait_until_idle()
+        cut_pairs.clear()
+        self.log("the partition has healed")
 
     async def _save_new_segments(self, agents):
         publishers = {agent.create_segment(): agent for agent in agents}
@@ -195,7 +226,8 @@ class World:
                 yield f"P5: {machine.name} keeps pruned bytes"
             if files and not machine.is_hub:
                 yield f"P1: the outbox of {machine.name} is not empty"
-            if self.storage_cap and sum(len(inode.data) for inode in files.values()) > self.storage_cap:
+            cap_bytes = machine.is_hub and machine.node and machine.node.options.storage_cap
+            if cap_bytes and sum(len(inode.data) for inode in files.values()) > cap_bytes:
                 yield f"R10: {machine.name} exceeds its cap"
 
     async def _check_learning_is_complete(self, agent):

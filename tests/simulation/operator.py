@@ -1,0 +1,91 @@
+"""An operator who prunes, changes caps, and adds and removes hubs, without waiting for one change before the next."""
+
+import asyncio
+import contextlib
+
+from replayhub.catalog.settings import HubMember
+from replayhub.errors import ConflictError, ReplayHubError
+from replayhub.transport.messages.admin import AddHub, PruneSegments, RemoveHub
+from replayhub.transport.tokens import hash_token
+from tests.simulation.network import SimulatedChannel
+
+OPERATOR_TOKEN = "admin"
+RETRY_SECONDS = 0.5
+
+
+class SimulatedOperator:
+    def __init__(self, world):
+        self.joining_names = set()
+        self.drained_names = set()  # Every hub whose drain was requested, whatever the outcome.
+        self._world = world
+        self._generator = world.generator
+        self._oracle = world.oracle
+
+    async def _call_hub(self, request, hub=None):
+        hub = hub or self._generator.choice(self._world.hubs)
+        await SimulatedChannel(self._world, self._world.client_process, OPERATOR_TOKEN, hub.name).call(request)
+
+    async def _request_change(self, request):
+        """Repeat `request` until a hub decides it, and return the refusal or None."""
+        request.allow_shrink = self._world.allow_shrink
+        while True:
+            try:
+                return await self._call_hub(request)
+            except ConflictError as error:
+                self._world.counts["R13: change refused"] += 1
+                self._world.log("refused:", error)
+                return str(error)
+            except ReplayHubError:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _repeat_until_accepted(self, request):
+        while await self._request_change(request):
+            await asyncio.sleep(RETRY_SECONDS)
+
+    def _list_observers(self, name, *states):
+        """Return the running hub nodes in whose catalog the member `name` has one of `states`."""
+        members = [(hub.node, hub.node.catalog.settings.get(HubMember, name)) for hub in self._world.hubs if hub.node]
+        return [node for node, member in members if member and member.state in states]
+
+    async def prune_segments(self, hub=None):
+        if segment_ids := list(self._oracle.payloads)[-self._generator.choice([2, 100]) :]:
+            request = PruneSegments(self._generator.choices(segment_ids, k=self._generator.randint(1, 3)), "simulation")
+            self._world.record_fault("operator prune", request.ids)
+            with contextlib.suppress(ReplayHubError):
+                await self._call_hub(request, hub)
+
+    async def add_hub(self):
+        name = f"hub-{self._generator.getrandbits(24):06x}"
+        self._world.record_fault("hub added", name)
+        self.joining_names.add(name)
+        await self._repeat_until_accepted(AddHub(name, f"https://{name}", hash_token(name)))
+        while not (observers := self._list_observers(name, "active")):
+            await asyncio.sleep(0.2)
+        machine = self._world.create_hub(name, observers[0].catalog.settings.list_settings())
+        machine.disk.is_stale = True
+        self.joining_names.remove(name)
+        return machine
+
+    async def drain_hub(self, hub):
+        self._world.record_fault("hub drained", hub.name)
+        self.drained_names.add(hub.name)
+        await self._request_change(RemoveHub(hub.name))
+
+    async def remove_dead_hub(self, hub):
+        self._world.record_fault("dead hub removed", hub.name)
+        is_forced = self._generator.random() < 0.7  # Otherwise hubs refuse while another member is offline.
+        await self._repeat_until_accepted(RemoveHub(hub.name, is_dead=True, abandon_last_copies=is_forced))
+
+    def list_leaving_names(self):
+        return [name for name in sorted(self.drained_names) if self._list_observers(name, "leaving")]
+
+    async def destroy_removed_hubs(self):
+        """Destroy each drained hub as soon as any hub lists it as removed."""
+        while True:
+            await asyncio.sleep(0.05)
+            for hub in self._world.hubs:
+                if hub.name in self.drained_names and self._list_observers(hub.name, "removed"):
+                    self._world.destroy_machine(hub)
+                    self._world.counts["R13: hub left"] += 1
+                    is_safe = self._oracle.get_lowest_copy_count() >= self._oracle.required_copy_count
+                    self._oracle.require(is_safe, f"R13: {hub.name} left with one of two copies")
