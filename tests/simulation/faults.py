@@ -18,6 +18,7 @@ class FaultInjector:
         self._operator = operator
         self._generator = world.generator
         self._losses = LossLimiter(world)
+        self._is_changing_caps = False
         self._membership_change_count = 0
         names = [name for name in vars(FaultInjector) if name.startswith("inject_")]
         self._enabled = [getattr(self, name) for name in names if self._generator.random() < 0.6] or [self.inject_crash]
@@ -237,6 +238,23 @@ class FaultInjector:
 
     async def inject_prune(self):
         await self._operator.prune_segments()
+
+    async def inject_cap_change(self):
+        """Raise the caps of some or all hubs, or lower them by mistake and revert that."""
+        if self._is_changing_caps:
+            return
+        self._is_changing_caps, world = True, self._world
+        hubs = self._generator.sample(world.hubs, self._generator.choice([1, 2, len(world.hubs), len(world.hubs)]))
+        caps = {hub.name: world.hub_options[hub.name].storage_cap for hub in hubs}
+        factor = self._generator.choice([0.1, 0.3, 0.6, 1.5] if world.storage_cap else [0.1, 0.3])
+        world.record_fault(f"cap change {'with' if world.allow_shrink else 'without'} consent", factor, caps)
+        self._operator.restart_with_caps({name: int((cap or STORAGE_CAP_BYTES) * factor) for name, cap in caps.items()})
+        await asyncio.sleep(self._generator.uniform(1, 8))
+        if factor < 1:
+            world.log("caps reverted")
+            self._operator.restart_with_caps(caps)
+        await asyncio.sleep(self._generator.uniform(3, 8))
+        self._is_changing_caps = False
 
     async def inject_membership_change(self):
         """Start one change, or two at once."""

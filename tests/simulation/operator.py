@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from dataclasses import replace
 
 from replayhub.catalog.settings import HubMember
 from replayhub.errors import ConflictError, ReplayHubError
@@ -54,6 +55,17 @@ class SimulatedOperator:
             with contextlib.suppress(ReplayHubError):
                 await self._call_hub(request, hub)
 
+    def restart_with_caps(self, caps):
+        """Restart each hub named in `caps` with that `storage_cap`, at nearly the same time."""
+        world, spread_seconds = self._world, self._generator.choice([0, 0.3, 3])
+        for hub in world.hubs:
+            if hub.name in caps:
+                world.hub_options[hub.name] = replace(
+                    world.hub_options[hub.name], storage_cap=caps[hub.name], allow_shrink=self._world.allow_shrink
+                )
+                hub.crash()
+                world.schedule(self._generator.uniform(0, spread_seconds), hub.start)
+
     async def add_hub(self):
         name = f"hub-{self._generator.getrandbits(24):06x}"
         self._world.record_fault("hub added", name)
@@ -75,6 +87,18 @@ class SimulatedOperator:
         self._world.record_fault("dead hub removed", hub.name)
         is_forced = self._generator.random() < 0.7  # Otherwise hubs refuse while another member is offline.
         await self._repeat_until_accepted(RemoveHub(hub.name, is_dead=True, abandon_last_copies=is_forced))
+
+    def restore_capacity(self):
+        """Raise the caps to make up for hubs that were removed without consent. Return whether any hub restarts."""
+        world = self._world
+        if world.allow_shrink or not world.storage_cap or len(world.hubs) == len(world.hub_options):
+            return False
+        total_bytes = sum(options.storage_cap for options in world.hub_options.values())
+        share_bytes = total_bytes // (len(world.hubs) - 1)
+        self.restart_with_caps(
+            {hub.name: max(share_bytes, world.hub_options[hub.name].storage_cap) for hub in world.hubs}
+        )
+        return True
 
     def list_leaving_names(self):
         return [name for name in sorted(self.drained_names) if self._list_observers(name, "leaving")]

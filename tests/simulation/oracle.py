@@ -1,11 +1,15 @@
 """Checks the safety promises from outside, with a view of every disk and message."""
 
+import math
 from collections import defaultdict
 
+from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Kind, Prune, decode_add, get_kind
+from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
-from replayhub.hub.capacity import compute_prune_limit
+from replayhub.transport.messages.admin import AddHub, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
+from tests.simulation.cap_oracle import CapOracle
 
 EFFECTIVE_PRUNES_SQL = """
 SELECT body FROM records JOIN streams ON number = position >> 32
@@ -27,6 +31,10 @@ def list_live_adds(node):
     return adds
 
 
+def list_covered_ids(dots_by_id, heads):
+    return {key for key, dots in dots_by_id.items() for stream, sequence in dots if heads.get(stream, 0) >= sequence}
+
+
 class Oracle:
     def __init__(self, world):
         self.payloads = {}
@@ -35,7 +43,9 @@ class Oracle:
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.has_unrepaired_loss = False
         self._world = world
+        self._caps = CapOracle(self.payloads)
         self._bodies = {}
+        self._prune_dots = defaultdict(set)
         self._add_dots = defaultdict(set)
         self._effective_heads = defaultdict(int)  # The highest sequence that was ever in effect anywhere.
         self._shown_ids = defaultdict(set)
@@ -70,6 +80,7 @@ class Oracle:
             if checked_state != (state := (node.database.commit_count, node.is_ready)):
                 checked_state = state
                 self._check_catalog(node)
+                self._observe_live_ids()
 
         def record_prunes(transaction, segment_ids):
             transaction.on_commit(lambda: self.pruned_ids.update(segment_ids))
@@ -82,6 +93,8 @@ class Oracle:
         # A crash between a commit and its callbacks leaves a prune in effect that `record_prunes` never saw.
         for (body,) in machine.query(EFFECTIVE_PRUNES_SQL, Kind.PRUNE):
             self.pruned_ids.update(segment_id for segment_id in self.payloads if bytes.fromhex(segment_id) in body)
+        if machine.is_hub:
+            self._observe_cap(node.name, node.options.storage_cap, has_consent=node.options.allow_shrink)
         machine.process.after_step = check_step
         node.catalog.prune_listeners.append(record_prunes)
         node.catalog.append_records = append_records
@@ -104,9 +117,9 @@ class Oracle:
         try:
             live_ids = list_live_adds(node).keys()
             pruned_ids = node.catalog.look_up(sorted(self.pruned_ids)).prunes.keys()
-        except CatalogDamagedError:
+        except (CatalogDamagedError, DatabaseDamagedError):
             return  # It refuses clients in the same way.
-        covered_ids = {key for key, dots in self._add_dots.items() if any(heads.get(s, 0) >= n for s, n in dots)}
+        covered_ids = list_covered_ids(self._add_dots, heads)
         self._shown_ids[node.name] |= live_ids
         self._shown_pruned_ids[node.name] |= pruned_ids
         self.require(not self._shown_pruned_ids[node.name] & live_ids, f"P5: {node.name} lists a pruned segment")
@@ -114,16 +127,31 @@ class Oracle:
         self.require(self._shown_ids[node.name] <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")
         self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
 
+    def _observe_cap(self, hub_name, cap_bytes, *, has_consent):
+        self._caps.observe_cap(hub_name, cap_bytes, has_consent=has_consent)
+        self._observe_live_ids()
+
+    def _observe_live_ids(self):
+        if self._caps.has_unconsented_change:
+            common_ids = set.intersection(*(self._shown_ids[hub.name] for hub in self._world.hubs))
+            self._caps.observe_live_ids(common_ids - self.pruned_ids)
+
     def _check_cap_prune(self, node, prune):
         self._world.counts["R10: cap prune"] += 1
-        sizes = {key: add.size for key, add in list_live_adds(node).items()}
-        excess_bytes = sum(sizes.values()) - compute_prune_limit(node.catalog.settings)
-        pruned_sizes = [sizes.get(segment_id, 0) for segment_id in prune.ids]
-        self.require(all(pruned_sizes), f"R10: {node.name} prunes a segment that it does not list")
-        self.require(sum(pruned_sizes) - max(pruned_sizes) < excess_bytes, f"R10: {node.name} prunes beyond its excess")
+        heads, settings = node.catalog.vector.heads, node.catalog.settings
+        live_ids = list_covered_ids(self._add_dots, heads) - list_covered_ids(self._prune_dots, heads)
+        caps = {name: math.inf for name, member in settings.get_all(HubMember).items() if member.state == "active"}
+        for name, cap in settings.get_all(StorageCap).items():
+            if name in caps and cap.cap_bytes is not None:
+                caps[name] = cap.cap_bytes
+        violation = self._caps.find_violation(prune.ids, live_ids, caps)
+        self.require(not violation, f"R10: {node.name} prunes {violation}")
+        self.require(live_ids.issuperset(prune.ids), f"R10: {node.name} prunes a segment that it does not list")
         self.require(Kind.PRUNE not in map(get_kind, node.catalog.pending_heads), "R10: two prunes are outstanding")
 
     def observe_message(self, message):
+        if isinstance(message, AddHub | RemoveHub):
+            self._observe_cap(message.name, 0, has_consent=message.allow_shrink)
         for run in message.runs if isinstance(message, Sync | SyncResponse) else []:
             for sequence, body in enumerate(run.bodies, run.first_sequence):
                 self._observe_record((run.stream, sequence), body)

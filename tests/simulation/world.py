@@ -116,6 +116,9 @@ class World:
         self.log(name, *details)
 
     async def run_scenario(self):
+        self.allow_shrink = self.generator.random() < 0.3
+        for name, options in self.hub_options.items():
+            self.hub_options[name] = replace(options, allow_shrink=False)
         operator = SimulatedOperator(self)
         self.client_process.start_task(operator.destroy_removed_hubs())
         for machine in self.machines.values():
@@ -135,6 +138,8 @@ class World:
         await self._wait_until(functools.partial(self._find_unlisted, set(self.oracle.saved_ids)), CONVERGENCE_SECONDS)
         await asyncio.gather(*workloads)
         await self._wait_until(find_stalled_changes, REPAIR_SECONDS)  # A pending removal may have taken effect.
+        if operator.restore_capacity():
+            await self._wait_until(functools.partial(self._find_unlisted, set()), CONVERGENCE_SECONDS)
         if self.generator.random() < 0.5:
             await self._check_partial_connectivity()
         await self._save_new_segments(self.agents)

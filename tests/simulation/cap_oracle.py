@@ -1,0 +1,51 @@
+"""Decides whether a cap prune is justified (R10), from observed messages and hub options, with its own arithmetic."""
+
+import math
+from collections import defaultdict
+
+USABLE_FRACTION = 0.9
+PRUNE_THRESHOLD_FACTOR = 1.025  # Segments within this multiple of a limit fit it.
+
+
+def compute_limit(caps):
+    """Return the bytes that `caps` retain: two copies fit without the largest hub, or on the two largest alone."""
+    _, second, *others = sorted([*caps.values(), 0, 0], reverse=True)
+    return USABLE_FRACTION * max(second, min((second + sum(others)) / 2, sum(others)))
+
+
+class CapOracle:
+    def __init__(self, payloads):
+        self._payloads = payloads
+        # A hub that is cut off may act on any earlier configuration, so these hold each hub's lowest cap.
+        self._configured_caps = defaultdict(lambda: math.inf)
+        self._consented_caps = defaultdict(lambda: math.inf)
+        self._lowest_live_bytes = math.inf  # Since the first reduction without consent.
+
+    @property
+    def has_unconsented_change(self):
+        return self._configured_caps != self._consented_caps
+
+    def observe_cap(self, hub_name, cap_bytes, *, has_consent):
+        """Record a hub's `cap_bytes`: None for no cap, and 0 for a hub that is removed or has yet to start."""
+        cap_bytes = math.inf if cap_bytes is None else cap_bytes
+        if has_consent or hub_name not in self._configured_caps:
+            self._consented_caps[hub_name] = min(self._consented_caps[hub_name], cap_bytes)
+        self._configured_caps[hub_name] = min(self._configured_caps[hub_name], cap_bytes)
+
+    def observe_live_ids(self, segment_ids):
+        """Record the live segments that every hub lists. A lower limit that they fit needs no consent."""
+        self._lowest_live_bytes = min(self._lowest_live_bytes, self._count_bytes(segment_ids))
+
+    def find_violation(self, victim_ids, live_ids, published_caps):
+        """Return why a hub that has applied `live_ids` and `published_caps` may not prune `victim_ids`, or None."""
+        largest_bytes = max(len(self._payloads[segment_id]) for segment_id in victim_ids)
+        retainable_bytes = self._count_bytes(live_ids - set(victim_ids)) + largest_bytes
+        if retainable_bytes <= (limit_bytes := max(map(compute_limit, [self._configured_caps, published_caps]))):
+            return f"although {retainable_bytes} bytes fit the limit of {limit_bytes:.0f}"
+        consented_bytes = min(compute_limit(self._consented_caps), self._lowest_live_bytes / PRUNE_THRESHOLD_FACTOR)
+        if retainable_bytes <= consented_bytes:
+            return f"to less than {consented_bytes:.0f} bytes without consent"
+        return None
+
+    def _count_bytes(self, segment_ids):
+        return sum(len(self._payloads[segment_id]) for segment_id in segment_ids)
