@@ -221,7 +221,10 @@ class Sessions:
         raise UnavailableError(f"{self._node.name} must recover its catalog before it can load this checkpoint.")
 
     def _check_not_fenced(self, cursor: Cursor, session_id: str) -> None:
-        if session_id in cursor.fenced_session_ids or (cursor.session and cursor.session.id != session_id):
+        if session_id in cursor.fenced_session_ids:
+            raise self._create_fenced_error(cursor.agent)
+        if cursor.session and cursor.session.id != session_id:
+            self._node.check_ready()  # After a rollback, an unknown session may be newer than the stored one.
             raise self._create_fenced_error(cursor.agent)
 
     def _create_fenced_error(self, agent_name: str) -> AgentFencedError:
