@@ -46,3 +46,9 @@ agents need. So the site is chosen by size, and committed segments go first with
 The SQL index read up to 1,024 rows for each (task, site) without yielding: 2 s with 600,000 segments. Its replacement
 is in memory: one bitmap of positions for each (task, site), so "committed by all" is one intersection. Each process
 builds it from checksummed records, 256 at a time. `python -m benchmarks.scale cap-lag` measures it.
+
+With 2 million segments, the build takes 7 s of CPU in steps of at most 2 ms. The first selection kept one bitmap
+iterator for each stream of each task, and had steps of 49 ms; on three real hubs, 471 of 13,925 lag samples exceeded
+50 ms while 1% was pruned. With a heap of tuples instead, 6 of 4,659 did while 0.2% was pruned, none over 100 ms. A trace
+on the standard event loop showed selection steps of at most 28 ms, and repair steps of up to 63 ms: the generated
+history has no payloads, so repair searches for all of them.

@@ -1,4 +1,4 @@
-"""The event loop's lag while hubs index a long history, and prune 1% of it to meet their storage caps."""
+"""The event loop's lag while hubs index a long history, and prune 0.2% of it to meet their storage caps."""
 
 import http.client
 import ssl
@@ -20,7 +20,7 @@ from benchmarks.scale.network import (
 from replayhub.deployment.local_network import LocalNode
 from replayhub.hub.capacity import EFFICIENT_PRUNE_SIZE, compute_limit
 
-RETAINED_FRACTION = 0.99
+RETAINED_FRACTION = 0.998
 
 
 def read_lag_histogram(hub: LocalNode) -> dict[float, float]:
