@@ -1,6 +1,7 @@
 """A storage cap prunes only what it must, with consent, and says so (R10)."""
 
 import msgspec
+import pytest
 
 from replayhub.catalog.view import Totals
 from replayhub.transport.messages.replication import GetSiteReport
@@ -79,8 +80,11 @@ def test_task_names_gain_a_site_no_space_and_prunes_are_reported(start_network):
     assert any("are unlearned" in hub.log_path.read_text() for hub in network.hubs)
 
 
-def test_committed_segments_of_any_task_are_pruned_before_unlearned_ones(start_network):
-    network = start_network(2, 1, hub_config=HUB_CONFIG)
+@pytest.mark.parametrize("site_offset_days", [0, -20])
+def test_committed_segments_of_any_task_are_pruned_before_unlearned_ones(create_network, site_offset_days):
+    network = create_network(2, 1, hub_config=HUB_CONFIG)
+    network.sites[0].set_clock_offset(site_offset_days * 86_400)
+    network.start_nodes()
     wait_until_limit(network, 900_000)
     producer, learner = network.open_agent("producer"), network.open_agent("learner")
     publish_under_distinct_tasks(producer, "old", 40)

@@ -23,6 +23,8 @@ class LearnedSets:
     def import_cursors(self, catalog: CatalogView, report: SiteReport, receipt_time: float) -> Iterator[int]:
         """Import one cursor in each step, and yield the number of bytes that it decompressed."""
         pull_times = {agent.name: agent.last_pull_time for agent in report.status.agents if agent.last_pull_time}
+        # Pull times are by the site's clock. Unconverted, a skew would make active agents look inactive.
+        offset_seconds = 0.0 if report.time is None else receipt_time - report.time
         remaining_bytes = MAX_SITE_BYTES
         for name in sorted(pull_times, key=pull_times.__getitem__, reverse=True):
             data, positions = report.committed_cursors.get(name, b""), BitMap64()
@@ -33,7 +35,7 @@ class LearnedSets:
                     positions = import_dot_set(catalog, data)[0].get_scanned()  # An agent needs nothing it filters out.
             if self._intersections:
                 positions &= self._intersections[-1][1]
-            self._intersections.append((min(pull_times[name], receipt_time), positions))
+            self._intersections.append((min(pull_times[name] + offset_seconds, receipt_time), positions))
             remaining_bytes -= byte_count
             yield byte_count
             if not positions:

@@ -120,4 +120,4 @@ class Reporter:
             version = node.disk.recovery_count, node.disk.get_version()
             withdrawals = node.database.get_value(DISCARDS_KEY, list[Discard]) or [], self._tokens.revoked_hashes
             committed, rejected, self._omitted_names = await self._exporter.export_cursors(cursors)
-        return SiteReport(status, committed, *version, *withdrawals, rejected)
+        return SiteReport(status, committed, *version, *withdrawals, rejected, time=node.environment.get_wall_time())

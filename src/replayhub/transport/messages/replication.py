@@ -6,7 +6,7 @@ import msgspec
 
 from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, SegmentIds, Upload
-from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus
+from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus, Timestamp
 from replayhub.transport.messages.sync import DiskVersion, HubState
 
 MAX_SMALL_REPLICA_COUNT = 128
@@ -101,6 +101,7 @@ class SiteReport(msgspec.Struct):
     discards: Annotated[list[Discard], msgspec.Meta(max_length=MAX_DISCARD_COUNT)] = []
     revoked_token_hashes: Annotated[list[str], msgspec.Meta(max_length=MAX_REVOKED_TOKEN_COUNT)] = []  # Of agents.
     rejected_sets: PortableSets = {}
+    time: Timestamp | None = None  # By the site's clock, like the times in `status`.
 
     @property
     def version(self) -> tuple[int, int]:
