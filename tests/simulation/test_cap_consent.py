@@ -89,3 +89,21 @@ def test_more_capacity_never_lowers_the_limit():
     for others in itertools.product(sizes[1:], sizes[1:], sizes, sizes):
         limits = [compute_limit(dict(enumerate([size, *others]))) for size in sizes]
         assert limits == sorted(limits)
+
+
+def test_partitioned_hubs_that_list_no_segment_give_no_consent_to_a_lower_cap(hub_options):
+    async def run_scenario(world):
+        await asyncio.sleep(5)
+        world.partition_machines(world.hubs[2:])
+        for index in range(100):  # Within the limit of four hubs, and above that of two.
+            await world.publish_segment(world.create_upload(index))
+        await world.wait_until(lambda: len(list_segment_ids(world.hubs[0])) == 100)
+
+        await restart_hubs(world.hubs[2:], hub_options, SMALL_CAP)
+        world.network.dropped_pairs.clear()
+        await asyncio.sleep(30)
+
+        assert not world.oracle.pruned_ids
+        assert world.hubs[0].node.retention.get_status().unconsented_hubs == [hub.name for hub in world.hubs[2:]]
+
+    run_script(run_scenario, hub_count=4)

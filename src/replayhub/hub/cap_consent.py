@@ -44,10 +44,11 @@ class CapPublisher:
         name = self._cap.name
         cap_bytes = capacity.get_current_caps(self._settings)[name] if self.is_published() else self._cap.cap_bytes
         consented_bytes = previous_bytes = capacity.get_consented_caps(self._settings)[name]
-        # R10: --allow-shrink covers this hub's cap alone. A raise prunes nothing, and a cap that precedes the first
-        # segment is the one under which the operator started the network.
+        # R10: --allow-shrink covers this hub's cap alone. A raise prunes nothing, and a first cap that precedes
+        # all segments is the one under which the network started. A later one may just be partitioned from them.
+        is_initial = not self._catalog.add_positions and self._settings.get(StorageCap, name) is None
         is_raised = capacity.get_bound(cap_bytes) > capacity.get_bound(previous_bytes)
-        if is_raised or (cap_bytes and (self._allow_shrink or not self._catalog.add_positions)):
+        if is_raised or (cap_bytes and (self._allow_shrink or is_initial)):
             consented_bytes = cap_bytes
         # The consent comes first, because a cap without any counts as consented.
         changes: list[Setting] = [CapConsent(name=name, cap_bytes=consented_bytes)]
