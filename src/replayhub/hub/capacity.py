@@ -43,6 +43,11 @@ def compute_excess(totals: Totals, limit_bytes: float) -> int:
     return math.ceil(totals.live_bytes - limit_bytes) if totals.live_bytes > limit_bytes + tolerance_bytes else 0
 
 
+def compute_drain_excess(totals: Totals, hub_sizes: Iterable[float]) -> int:
+    """Return the bytes that do not fit on `hub_sizes` with transit space. It is 0 within their `compute_limit`."""
+    return compute_excess(totals, (1 - TRANSIT_FRACTION) * compute_storable_bytes(hub_sizes))
+
+
 def compute_shrinkage(totals: Totals, old_caps: Caps, new_caps: Caps) -> int:
     """Return the bytes that `new_caps` would prune at once, or 0 if they retain as much as `old_caps`."""
     new_limit = compute_limit(new_caps)

@@ -9,11 +9,12 @@ import msgspec
 from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import AnySetting, Credential, HubMember, Setting
 from replayhub.catalog.vectors import covers
+from replayhub.catalog.view import Totals
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, NotFoundError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.capacity import plan_member_change
-from replayhub.hub.removal_checks import LastCopyCheck, compute_missing_bytes, get_replica_capacity
+from replayhub.hub.capacity import compute_drain_excess, compute_storable_bytes, plan_member_change
+from replayhub.hub.removal_checks import LastCopyCheck, get_replica_capacity
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import Surveyor
 from replayhub.hub.sync import HubSync
@@ -31,7 +32,6 @@ logger = logging.getLogger(__name__)
 
 DRAIN_CHECK_INTERVAL_SECONDS = 0.5
 STATUS_TIMEOUT_SECONDS = 3.0
-DRAIN_HEADROOM_FACTOR = 1.1  # A drain starts only if the segments can then still grow by a tenth.
 CANCELLATION_DELAY_SECONDS = 3.0  # Lets the loser of a race cancel first, after which the winner may continue.
 
 
@@ -107,14 +107,16 @@ class Membership:
     async def _check_space(self, leaving: HubMember, *, may_prune: bool) -> None:
         hubs = await self._fetch_statuses(set(leaving.successors))
         capacities = [get_replica_capacity(hub, may_prune=may_prune) for hub in hubs]
-        live_bytes = max([self._node.catalog.get_totals().live_bytes, *(hub.segment_bytes for hub in hubs)])
+        totals = self._node.catalog.get_totals()
+        live_bytes = max([totals.live_bytes, *(hub.segment_bytes for hub in hubs)])
         if len(hubs) < COPY_COUNT:
             raise ConflictError(f"{leaving.name} cannot drain: fewer than {COPY_COUNT} other hubs answer. Start them.")
-        if missing_bytes := compute_missing_bytes(capacities, live_bytes * DRAIN_HEADROOM_FACTOR):
+        if excess_bytes := compute_drain_excess(Totals(totals.live_count, live_bytes), capacities):
             remedy = "raise the caps or pass --allow-shrink" if any(hub.storage_cap for hub in hubs) else "or prune"
             raise ConflictError(
                 f"The segments do not fit without {leaving.name}: {', '.join(hub.name for hub in hubs)} lack "
-                f"{format_size(missing_bytes)}. Nothing was changed. Add or start a hub, add disk space, {remedy}."
+                f"space for {format_size(excess_bytes)}. Nothing was changed. "
+                f"Add or start a hub, add disk space, {remedy}."
             )
 
     async def _fetch_statuses(self, names: Set[str]) -> list[HubStatus]:
@@ -197,11 +199,11 @@ class Membership:
                 return f"{other.name} began to drain at the same time"
         active_names = self._list_active_names()
         capacities = [get_replica_capacity(hub, may_prune=True) for hub in await self._fetch_statuses(active_names)]
-        missing_bytes = compute_missing_bytes(capacities, self._node.catalog.get_totals().live_bytes)
+        excess_bytes = self._node.catalog.get_totals().live_bytes - compute_storable_bytes(capacities)
         if len(active_names) < COPY_COUNT:
             reason = f"fewer than {COPY_COUNT} other hubs remain"
-        elif missing_bytes and len(capacities) == len(active_names):
-            reason = f"the other hubs lack {format_size(missing_bytes)}"
+        elif excess_bytes > 0 and len(capacities) == len(active_names):
+            reason = f"the other hubs lack space for {format_size(excess_bytes)}"
         else:
             self._last_feasible_time = get_time()
             return None

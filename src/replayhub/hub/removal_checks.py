@@ -8,7 +8,6 @@ from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, OverloadedError
 from replayhub.hub.survey import Surveyor
 from replayhub.node.links import HubLinks
-from replayhub.node.placement import COPY_COUNT
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.transport.messages.status import HubStatus
 from replayhub.units import format_count
@@ -25,12 +24,6 @@ def get_replica_capacity(hub: HubStatus, *, may_prune: bool) -> float:
     if hub.storage_cap is None or hub.storage_cap > disk_bytes:
         return disk_bytes
     return math.inf if may_prune else hub.storage_cap
-
-
-def compute_missing_bytes(capacities: list[float], segment_bytes: float) -> int:
-    """Return how much space hubs with `capacities` lack for two copies of `segment_bytes`, on different hubs."""
-    usable_bytes = sum(min(capacity, segment_bytes) for capacity in capacities)
-    return max(0, math.ceil(COPY_COUNT * segment_bytes - usable_bytes))
 
 
 @dataclass
