@@ -56,11 +56,12 @@ class ReplayBuffer:
         self.max_bytes = validate_count(max_bytes, "max_bytes", minimum=1)
         self.balance = normalize_balance(balance)
         self._strata: dict[StratumKey, RowQueue] = {}
-        self._row_type: np.dtype[Any] = np.dtype([])  # One field for each column. The first segment defines it.
+        self._row_type: np.dtype[Any] = np.dtype([])  # One field for each column. It can change only while empty.
         self._lock = threading.RLock()
 
     def __getstate__(self) -> dict[str, Any]:
-        return vars(self) | {"_lock": None}
+        with self._lock:  # `pickle` reads the result after the lock is released.
+            return vars(self) | {"_lock": None, "_strata": {key: queue.copy() for key, queue in self._strata.items()}}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _lock=threading.RLock())
@@ -187,7 +188,7 @@ class ReplayBuffer:
         row_type = np.dtype(fields)
         if row_type.hasobject:
             raise InvalidSegmentError(f"The columns must not have the dtype object, but are {row_type}.")
-        if self._row_type.names and row_type != self._row_type:
+        if row_type != self._row_type and len(self):
             raise InvalidSegmentError(f"The segment has the columns {row_type}, but the buffer holds {self._row_type}.")
         if not 0 < (row_bytes := row_type.itemsize) <= self.max_bytes:
             raise InvalidSegmentError(f"A row has {row_bytes} bytes; it needs 1 to max_bytes={self.max_bytes}.")

@@ -46,6 +46,12 @@ class RowQueue:
     def __len__(self) -> int:
         return self._offsets[-1] - self._offsets[0]
 
+    def copy(self) -> "RowQueue":
+        """Return an independent queue. It shares the entries, whose rows never change."""
+        queue = RowQueue()
+        queue._replace_entries(0, 0, self.entries, 0)
+        return queue
+
     def locate_row(self, index: int) -> tuple[Entry, int]:
         """Return the entry that has row `index` of the queue, and that row's index in the entry."""
         offset = self._offsets[0] + index
