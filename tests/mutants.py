@@ -87,6 +87,12 @@ MUTANTS = {
         "site.byte_count -= size",
         "site.byte_count -= size // 2",
     ),
+    "R10-consent": Mutant(
+        "Lower caps prune without consent",
+        "hub/capacity.py",
+        "max(compute_limit(get_current_caps(settings)), compute_limit(get_consented_caps(settings)))",
+        "compute_limit(get_current_caps(settings))",
+    ),
     "R12": Mutant(
         "A hub with an old disk answers clients at once",
         "hub/hub.py",
@@ -122,6 +128,18 @@ MUTANTS = {
         "site/recovery.py",
         "DotSet(self._catalog.add_positions.copy())",
         "DotSet()",
+    ),
+    "R16-generation": Mutant(
+        "A node ignores a later state of its disk if that has another generation",
+        "node/disk_identity.py",
+        "or generation in self._state.superseded_generations:",
+        "or generation != self.generation:",
+    ),
+    "R16-removal": Mutant(
+        "A recovering site skips a hub that has not synced since a dead hub's removal",
+        "site/recovery.py",
+        "await self._check_hub_is_redundant(hub_name)",
+        "pass",
     ),
     "R17": Mutant(
         "A segment whose download fails is skipped",
