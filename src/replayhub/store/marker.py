@@ -89,7 +89,8 @@ class Marker:
                 self._replace_marker(commit_count)
             os.pwrite(self._identity_descriptor, _NUMBER.pack(commit_count), 0)
         except OSError as error:
-            if error.errno not in {errno.ENOSPC, errno.EDQUOT, errno.ENOENT}:  # A deleted directory is noticed later.
+            # Other checks report a deleted directory and a lack of descriptors.
+            if error.errno not in {errno.ENOSPC, errno.EDQUOT, errno.ENOENT, errno.EMFILE, errno.ENFILE}:
                 raise
 
     def _replace_marker(self, commit_count: int) -> None:
