@@ -67,10 +67,6 @@ class HubSync:
                 f"Hub {self._node.name} is starting, and has not yet synced with another hub. Nothing was changed."
             )
 
-    def _is_membership_confirmed(self, sender: HubLink) -> bool:
-        """R2: a removal of `sender` is on another hub too, so it has arrived if that hub is a known member."""
-        return all(link.is_up and link.completed_sync for link in self._node.links if link is not sender)
-
     def _is_polling(self, link: HubLink) -> bool:
         return get_time() - self._last_poll_times.get(link.name, -math.inf) < PEER_SILENCE_SECONDS
 
@@ -104,11 +100,10 @@ class HubSync:
         if request.session != session:
             # R12: whatever an earlier process of this peer sent is either committed now or will be ignored.
             await self._node.database.wait_for_writes()
-        elif (self.has_synced() or self._is_membership_confirmed(link)) and not self._node.follower.is_sealed:
+        elif self.has_synced() and not self._node.follower.is_sealed:
             for run in request.runs:
                 validate_run(run)
-            runs = request.runs if self._is_membership_confirmed(link) else _select_authorized_runs(link, request)
-            await self._catalog.merge_runs(runs)
+            await self._catalog.merge_runs(_select_authorized_runs(link, request))
         await self._catalog.confirm_pending(request.summary.heads)
         if heads is not None:
             await self._wait_for_records(heads, request.wait_seconds)
