@@ -5,7 +5,8 @@ from tests.harness import wait_until
 
 
 def test_site_ignores_the_root_certificates_of_its_host(create_network, tmp_path):
-    network, authority = create_network(2, 1), create_authority("Public CA")
+    # No peer can verify the first hub, so none takes settings from it. The site registers at the other two.
+    network, authority = create_network(3, 1), create_authority("Public CA")
     hub, site = network.hubs[0], network.sites[0]
     server = issue_server_certificate(authority, hub.name, ["127.0.0.1"])
     (hub.directory / "tls.pem").write_text(server.chain_pem)

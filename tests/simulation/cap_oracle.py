@@ -31,6 +31,8 @@ class CapOracle:
         if has_consent or hub_name not in self._configured_caps:
             self._consented_caps[hub_name] = min(self._consented_caps[hub_name], cap_bytes)
         self._configured_caps[hub_name] = min(self._configured_caps[hub_name], cap_bytes)
+        if has_consent and cap_bytes == 0:  # Consent to a membership change also names the other hubs' caps.
+            self._consented_caps = self._configured_caps.copy()
 
     def observe_live_ids(self, segment_ids):
         """Record the live segments that every hub lists. A lower limit that they fit needs no consent."""
