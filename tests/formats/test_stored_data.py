@@ -4,9 +4,11 @@ import json
 import shutil
 from pathlib import Path
 
+import apsw
 import pytest
 
 from replayhub import SchemaMismatchError
+from replayhub.deployment import disk_import
 from replayhub.store.data_directory import initialize_data_directory
 from tests.harness import compute_sorted_hashes, create_arrays, pull_segments
 
@@ -48,3 +50,18 @@ def test_stored_data_opens(create_network, tmp_path, name):
     redelivery_flags = dict.fromkeys([*redelivery_flags, ids["committed"]], True)
     assert {segment.id: segment.redelivered for segment in learner.pull()} == redelivery_flags
     assert not list(network.directory.glob("*/data/damaged.db"))
+
+
+@pytest.mark.parametrize("name", FIXTURE_NAMES)
+def test_import_reads_the_catalog_of_a_removed_hub(tmp_path, name):
+    shutil.unpack_archive(Path(__file__).with_name(f"{name}.zip"), tmp_path)
+    ids = json.loads((tmp_path / "expected.json").read_text())["ids"]
+    if name == "version-1":  # Its pages are still in the WAL, which has the same format in both versions.
+        connection = apsw.Connection(str(tmp_path / "hub-1" / "catalog.db"))
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+        connection.close()
+    with disk_import._open_catalog_copy(tmp_path / "hub-1") as catalog:
+        assert catalog is not None
+        lookup = catalog.look_up(ids.values())
+    assert list(lookup.prunes) == [ids["pruned"]]
+    assert lookup.adds.keys() == {path.name for path in tmp_path.glob("hub-1/segments/??/*")}

@@ -15,6 +15,7 @@ from replayhub.client.listing import iterate_pages
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import SegmentIdSet
 from replayhub.concurrency import run_in_thread
+from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError, InvalidRequestError, SegmentPrunedError, UnavailableError
 from replayhub.names import is_segment_id
@@ -58,6 +59,7 @@ def _open_catalog_copy(data_path: Path) -> Iterator[CatalogView | None]:
         with contextlib.suppress(OSError, DatabaseDamagedError):
             for path in (data_path / "catalog.db", *data_path.glob("catalog.db-wal")):
                 shutil.copyfile(path, Path(copy_directory, path.name))
+            migrate_catalog(Path(copy_directory, "catalog.db"))
             database = Database(Path(copy_directory, "catalog.db"), run_in_thread)
             catalog = CatalogView(stack.enter_context(contextlib.closing(database)), [])
         yield catalog
