@@ -142,8 +142,8 @@ class Retention:
     async def _get_learned_positions(self) -> BitMap64:
         """Return the adds that every reported active agent has committed or filtered out; none without such agents."""
         learned = None
-        for cursor in self._reports.list_active_cursors():
-            learned = cursor.get_scanned() if learned is None else learned & cursor.get_scanned()
+        for positions in self._reports.list_learned_positions():
+            learned = positions if learned is None else learned & positions
             await asyncio.sleep(0)
         return learned or BitMap64()
 

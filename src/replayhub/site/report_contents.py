@@ -8,7 +8,6 @@ import msgspec
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
-from replayhub.catalog.records import decode_add
 from replayhub.catalog.view import CatalogView
 from replayhub.site.cursors import Cursor
 from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, SiteReport
@@ -72,5 +71,4 @@ def import_rejections(catalog: CatalogView, report: SiteReport, agent: AgentStat
     """Return the reasons by segment ID. A report has every rejection as a dot, but only the latest reasons."""
     data = report.rejected_sets.get(agent.name)
     positions = list(import_dot_set(catalog, data)[0].any_task)[:MAX_REJECTION_COUNT] if data else []
-    bodies = filter(None, catalog.read_bodies(positions).values())
-    return {decode_add(body).id: LOST_REASON for body in bodies} | agent.rejections
+    return {add.id: LOST_REASON for add in catalog.read_adds(positions).values()} | agent.rejections
