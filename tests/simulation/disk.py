@@ -23,6 +23,7 @@ class Inode:
 class Directory:
     names: dict = field(default_factory=dict)
     synced_names: dict = field(default_factory=dict)
+    metadata: dict = field(default_factory=dict)  # Content by (directory, name). Each write of it is synced.
 
     def lose_power(self, generator):
         for name in sorted(self.names.keys() | self.synced_names.keys()):
@@ -39,7 +40,7 @@ class Directory:
 
     def copy(self):
         names = {name: Inode(inode.data, is_synced=True) for name, inode in self.names.items()}
-        return Directory(names, dict(names))
+        return Directory(names, dict(names), dict(self.metadata))
 
 
 @dataclass
@@ -128,6 +129,18 @@ class SimulatedVolume:
             self.directory.synced_names.pop(segment_id, None)
             if inode := self.directory.names.get(segment_id):
                 self.directory.synced_names[segment_id] = inode
+
+    def read_metadata(self, directory):
+        return {name: content for (parent, name), content in self.directory.metadata.items() if parent == directory}
+
+    def write_metadata(self, directory, contents):
+        if self.disk.is_full:
+            raise StorageFullError("The simulated disk is full.")
+        self.directory.metadata.update({(directory, name): content for name, content in contents.items()})
+
+    def delete_metadata(self, directory, names):
+        for name in names:
+            self.directory.metadata.pop((directory, name), None)
 
     def move_file(self, segment_id, destination):
         if inode := self._remove_file(segment_id, "move"):

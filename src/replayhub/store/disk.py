@@ -212,6 +212,33 @@ class DiskVolume:
             sync_path(Path(self.prepare_path(segment_id)).parent)
 
     @translate_os_errors()
+    def read_metadata(self, directory: str) -> dict[str, bytes]:
+        try:
+            paths = sorted((self.root / directory).iterdir())
+        except FileNotFoundError:
+            return {}
+        return {path.name: path.read_bytes() if path.stat().st_size else b"" for path in paths if path.is_file()}
+
+    @translate_os_errors()
+    def write_metadata(self, directory: str, contents: dict[str, bytes]) -> None:
+        path = self.root / directory
+        if not path.is_dir():
+            path.mkdir(mode=0o700, exist_ok=True)
+            sync_path(self.root)
+        for name, content in contents.items():
+            (path / name).write_bytes(content)
+            if content:
+                sync_path(path / name)
+        sync_path(path)
+
+    @translate_os_errors()
+    def delete_metadata(self, directory: str, names: Iterable[str]) -> None:
+        for name in names:
+            (self.root / directory / name).unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            sync_path(self.root / directory)
+
+    @translate_os_errors()
     def move_file(self, segment_id: str, destination: Self) -> None:
         path = Path(self.get_path(segment_id))
         try:

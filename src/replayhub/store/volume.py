@@ -73,6 +73,15 @@ class Volume(Protocol):
     def sync_names(self, segment_ids: Iterable[str]) -> None:
         """Make the directory entries of `segment_ids`, or their absence, durable."""
 
+    def read_metadata(self, directory: str) -> dict[str, bytes]:
+        """Return the content of the small files in `directory`, by name. A copy of the volume includes them."""
+
+    def write_metadata(self, directory: str, contents: dict[str, bytes]) -> None:
+        """Create or overwrite files durably. A crash or an error may leave them truncated."""
+
+    def delete_metadata(self, directory: str, names: Iterable[str]) -> None:
+        """Delete files durably, if they exist."""
+
     def move_file(self, segment_id: str, destination: Self) -> None:
         """Move a file, if it exists, to the cache volume. If that has no space for it, only delete it."""
 
