@@ -1,6 +1,6 @@
 """Replicated configuration: a map in which the highest version of each key wins."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Literal, TypeVar, cast
 
 import msgspec
@@ -56,6 +56,7 @@ class Invitation(msgspec.Struct, frozen=True):
     token_hash: str
     hub: str
     expiry_time: float
+    is_addition: bool = False  # `site add` made it, not `site reissue`.
 
 
 class Authorization(msgspec.Struct, frozen=True):
@@ -70,6 +71,8 @@ class Succession(msgspec.Struct, frozen=True):
 
     replacement_times: tuple[float, ...]  # Oldest first.
     ratified_nonces: tuple[int, ...]  # The grants of earlier tokens that were valid where this one replaced them.
+    replaced_hashes: tuple[str, ...] = ()
+    is_provisional: bool = False  # The operator has not yet confirmed that the kit holds this token.
 
 
 class Credential(Setting, frozen=True, kw_only=True):
@@ -78,10 +81,11 @@ class Credential(Setting, frozen=True, kw_only=True):
     role: Role
     token_hashes: tuple[str, ...]  # Empty until an invited site joins.
     expiry_time: float | None = None
-    epoch: int = 0  # Each reissue increments it.
+    epoch: int = 0  # Orders reissues. A record that completes one, such as a join, keeps its epoch.
     invitation: Invitation | None = None
     authorization: Authorization | None = None
     succession: Succession | None = None  # Of the operator.
+    has_started: bool = False  # An added hub sets it in its own credential, because it may hold replicas from then on.
 
     @property
     def finality(self) -> int:
@@ -175,10 +179,57 @@ def decode_setting(body: bytes) -> AnySetting | None:
         return None
 
 
-def _get_precedence(setting: Setting) -> tuple[int, list[float], int, bytes]:
-    """Where one operator's token was replaced twice, the earlier replacement wins, whatever followed the later one."""
-    times = setting.succession.replacement_times if isinstance(setting, Credential) and setting.succession else ()
-    return setting.finality - len(times), [-time for time in times], setting.version, msgspec.msgpack.encode(setting)
+def _get_precedence(setting: Setting) -> tuple[int, int, bytes, int, bytes]:
+    """Of two copies of one record the longer wins, because an older release drops fields when it writes a copy."""
+    provenance = msgspec.msgpack.encode((setting.actor, setting.reason, setting.time))
+    body = msgspec.msgpack.encode(setting)
+    return setting.finality, setting.version, provenance, len(body), body
+
+
+def _get_succession(credential: Credential) -> Succession:
+    return credential.succession or Succession((), ())
+
+
+def _is_replaced(credential: Credential, successor: Credential) -> bool:
+    """Return whether `successor` descends from `credential`. Records without `replaced_hashes` show it by times."""
+    times, succession = _get_succession(credential).replacement_times, _get_succession(successor)
+    return successor.epoch > credential.epoch and (
+        any(token_hash in succession.replaced_hashes for token_hash in credential.token_hashes)
+        or (bool(times) and succession.replacement_times[: len(times)] == times)
+    )
+
+
+def _get_fork_precedence(credential: Credential) -> tuple[object, ...]:
+    """Of two replacements of one token, the earlier confirmed one wins, whatever followed the later one.
+
+    If neither is confirmed, the later one is the operator's retry.
+    """
+    succession = _get_succession(credential)
+    times = succession.replacement_times
+    if succession.is_provisional:
+        return False, times[-1:], _get_precedence(credential)
+    return True, credential.epoch - len(times), [-time for time in times], _get_precedence(credential)
+
+
+def _select_operator_credential(records: Collection[Credential]) -> Credential:
+    """Follow the replacements of the best record's token to a token that no record replaces.
+
+    Tokens are replaced, not records: a failed command and its retry are two records of one token.
+    """
+    candidates = records
+    while candidates:  # The epoch rises with each iteration.
+        winner = max(candidates, key=_get_fork_precedence)
+        attempts = [record for record in records if record.token_hashes == winner.token_hashes]
+        candidates = [
+            record
+            for record in records
+            if record.epoch > winner.epoch and any(_is_replaced(attempt, record) for attempt in attempts)
+        ]
+    if winner.succession is None:
+        return winner
+    nonces = {nonce for attempt in attempts for nonce in _get_succession(attempt).ratified_nonces}
+    succession = msgspec.structs.replace(winner.succession, ratified_nonces=tuple(sorted(nonces)))
+    return msgspec.structs.replace(winner, succession=succession)
 
 
 class Settings:
@@ -192,6 +243,7 @@ class Settings:
         self._by_type: dict[type[Setting], dict[str, Setting]] = {}
         self._effective_by_type: dict[type[Setting], dict[str, Setting]] = {}
         self._operator: Credential | None = None
+        self._operator_records: dict[tuple[object, ...], Credential] = {}
         self.change_count = 0
         for setting in initial:
             self.apply(setting)
@@ -199,10 +251,16 @@ class Settings:
     def apply(self, setting: Setting) -> None:
         by_name = self._by_type.setdefault(type(setting), {})
         current = by_name.get(setting.name)
-        if current is None or _get_precedence(setting) > _get_precedence(current):
-            by_name[setting.name] = setting
-            if isinstance(setting, Credential) and setting.role == "operator":
-                self._operator = setting
+        winner: Setting
+        if isinstance(setting, Credential) and setting.role == "operator":
+            records, key = self._operator_records, (setting.name, setting.token_hashes, setting.version, setting.time)
+            records[key] = max(records.get(key, setting), setting, key=_get_precedence)
+            named_records = [record for record in records.values() if record.name == setting.name]
+            winner = self._operator = _select_operator_credential(named_records)
+        else:
+            winner = max(current, setting, key=_get_precedence) if current else setting
+        if winner != current:
+            by_name[setting.name] = winner
             self._effective_by_type.clear()
             self.change_count += 1
 
@@ -223,13 +281,27 @@ class Settings:
     def _resolve_grant(self, setting: Setting) -> Setting:
         """A void grant does not restore the setting that it replaced, so it cannot undo a withdrawal either."""
         match setting:
-            case Credential() if self.is_void(setting):
+            case Credential(has_started=False) if self.is_void(setting):
                 return msgspec.structs.replace(setting, token_hashes=(), invitation=None)
             case SiteAccess(state="active") if self.is_void(setting):
                 return msgspec.structs.replace(setting, state="suspended")
-            case HubMember() if self.is_void(self._by_type.get(Credential, {}).get(setting.name)):
-                return msgspec.structs.replace(setting, state="removed")
+            case HubMember():
+                return self._resolve_member(setting)
         return setting
+
+    def _resolve_member(self, member: HubMember) -> HubMember:
+        """A void hub that has started may hold last copies, so it leaves by a drain, which it can cancel (R13).
+
+        A token alone cannot set `has_started`: hubs take settings only from a peer with a certificate from `ca.key`.
+        """
+        credential = self._by_type.get(Credential, {}).get(member.name)
+        if not isinstance(credential, Credential) or not self.is_void(credential):
+            return member
+        if not credential.has_started:
+            return msgspec.structs.replace(member, state="removed")
+        if member.state == "active" and not member.cancellation_count:
+            return msgspec.structs.replace(member, state="leaving")
+        return member
 
     def is_void(self, setting: Setting | None) -> bool:
         grant = setting.authorization if isinstance(setting, Credential | SiteAccess) else None
@@ -244,6 +316,15 @@ class Settings:
 
     def get(self, setting_type: type[S], name: str) -> S | None:
         return self.get_all(setting_type).get(name)
+
+    def get_change_version(self, setting_type: type[Setting], name: str) -> int:
+        """Return the version of the operator's latest change of a key, or 0."""
+        setting = self.get(setting_type, name)
+        return setting.epoch if isinstance(setting, Credential) else setting.version if setting else 0
+
+    def create_change_version(self, setting_type: type[Setting], name: str, wall_time: float) -> int:
+        """Return a hybrid logical timestamp: above every known change of the key, and above unknown earlier ones."""
+        return max(self.get_change_version(setting_type, name) + 1, int(wall_time * 1e6))
 
     def list_members(self) -> list[HubMember]:
         """Return the active and leaving hubs, ordered by name."""

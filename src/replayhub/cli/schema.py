@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 import click
 import msgspec
 
-from replayhub.catalog.settings import ColumnSchema
+from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, TaskSchema
 from replayhub.cli import options
 from replayhub.cli.output import format_table, print_result
 from replayhub.client.connection import NodeConnection
@@ -54,8 +54,11 @@ def _load_columns(path: Path, task: str) -> dict[str, ColumnSchema]:
 
 
 def _send_change(kit_path: Path, request: SetSchema | SetSchemaPolicy, text: str, *, as_json: bool) -> None:
-    NetworkClient.from_admin_kit(kit_path, TIMEOUT_SECONDS).select_ready_hub().send_change(request)
-    print_result(request, f"{text} Each site applies this when it next syncs.", as_json=as_json)
+    client = NetworkClient.from_admin_kit(kit_path, TIMEOUT_SECONDS)
+    key = (TaskSchema, request.task) if isinstance(request, SetSchema) else (SchemaPolicy, "network")
+    client.select_ready_hub().send_change(msgspec.structs.replace(request, version=client.create_change_version(*key)))
+    result = {name: value for name, value in msgspec.structs.asdict(request).items() if name != "version"}
+    print_result(result, f"{text} Each site applies this when it next syncs.", as_json=as_json)
 
 
 def _fetch_schemas(kit_path: Path) -> SchemaList:

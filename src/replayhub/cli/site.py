@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from replayhub.catalog.settings import AccessState, Credential
+from replayhub.catalog.settings import AccessState, Credential, SiteAccess
 from replayhub.cli import options
 from replayhub.cli.options import ADDRESS, REQUEST_TIMEOUT_SECONDS
 from replayhub.cli.output import format_json, format_table, format_timestamp, print_result, require_confirmation
@@ -50,7 +50,9 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
         client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
         if not is_confirmed:
             require_confirmation(f"Invalidate every token of {name}? It is disconnected until it uses the new code.")
-        code, expiry_time = invite_site(client, InviteSite(name, "", lifetime_seconds, is_reissue, reason), hub_name)
+        version = client.create_change_version(Credential, name)
+        request = InviteSite(name, "", lifetime_seconds, is_reissue, reason, version)
+        code, expiry_time = invite_site(client, request, hub_name)
         text = encode_join_code(code)
         print_result({"name": name, "code": text, "expiry_time": expiry_time}, text, as_json=as_json)
         click.echo(
@@ -75,7 +77,8 @@ def _create_access_command(command_name: str, state: AccessState, description: s
         client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
         if not is_confirmed:
             require_confirmation(f"Revoke {name}? It can never rejoin under this name.")
-        client.select_ready_hub(hub_name).send_change(SetSiteAccess(name, state, reason))
+        version = client.create_change_version(SiteAccess, name)
+        client.select_ready_hub(hub_name).send_change(SetSiteAccess(name, state, reason, version))
         text = f"{name} is {state}. A hub that is down or cut off applies this when it next syncs."
         print_result({"name": name, "state": state}, text, as_json=as_json)
 

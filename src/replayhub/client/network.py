@@ -1,12 +1,13 @@
 """Finds the member hubs and calls them: directly with an operator's kit, and through the site with an agent's."""
 
 import os
+import time
 from collections.abc import Iterable
 from dataclasses import dataclass
 
 import msgspec
 
-from replayhub.catalog.settings import Credential, Settings
+from replayhub.catalog.settings import Credential, Setting, Settings
 from replayhub.client.connection import NodeConnection
 from replayhub.client.fan_out import Outcomes, run_for_each
 from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError, UnreachableError
@@ -93,6 +94,9 @@ class NetworkClient:
         known_names = {name for name, item in self.settings.get_all(Credential).items() if item.role == "site"}
         if self.kit.role == "operator" and (unknown_names := set(names) - known_names):
             raise NotFoundError(f"There is no site named {min(unknown_names)}. See 'replayhub site list'.")
+
+    def create_change_version(self, setting_type: type[Setting], name: str) -> int:
+        return self.settings.create_change_version(setting_type, name, time.time())
 
     def probe_hub(self, name: str, request: Request[R]) -> R:
         if name not in self.urls:

@@ -10,7 +10,7 @@ from replayhub.config_files import read_text, write_private_file
 from replayhub.deployment.certificates import renew_server_certificate
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.provision import list_certificate_hosts, write_kit
-from replayhub.errors import AuthenticationError
+from replayhub.errors import AuthenticationError, ConflictError, UnavailableError
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.access import ReplaceOperatorToken
 from replayhub.transport.tokens import create_token, hash_token
@@ -22,10 +22,26 @@ def reissue_operator_kit(kit_path: Path, reason: str, timeout_seconds: float) ->
     next_path = kit_path.with_name(f"{kit_path.name}.next")
     if not (next_path.exists() and _is_accepted(next_path, timeout_seconds)):
         client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
-        if not next_path.exists():
-            write_kit(next_path, msgspec.structs.replace(client.kit, token=create_token(), urls=client.urls))
-        client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(load_kit(next_path).token), reason))
+        token = load_kit(next_path).token if next_path.exists() else create_token()
+        write_kit(next_path, msgspec.structs.replace(client.kit, token=token, urls=client.urls))
+        client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(token), reason, is_provisional=True))
     next_path.replace(kit_path)
+    _confirm_replacement(kit_path, reason, timeout_seconds)
+
+
+def _confirm_replacement(kit_path: Path, reason: str, timeout_seconds: float) -> None:
+    """Only a token that is in `kit_path` is confirmed, so the token of an abandoned attempt never prevails over it."""
+    try:
+        client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
+        request = ReplaceOperatorToken(hash_token(client.kit.token), reason)
+        for hub in client.rank_hubs():
+            with contextlib.suppress(ConflictError):  # From a hub that is not upgraded yet.
+                client.connect_to_hub(hub.name).send_change(request)
+                return
+    except UnavailableError as error:
+        raise UnavailableError(
+            f"{kit_path} has a new token, which is not confirmed. Run the command again with this file. {error}"
+        ) from error
 
 
 def _is_accepted(kit_path: Path, timeout_seconds: float) -> bool:

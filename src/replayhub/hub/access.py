@@ -4,6 +4,7 @@ import asyncio
 
 import msgspec
 
+from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import Credential, HubMember, Invitation, RenewedToken, SiteAccess, Succession
 from replayhub.errors import ConflictError, LimitExceededError, NotFoundError
 from replayhub.hub.author import RecordAuthor
@@ -20,6 +21,8 @@ EXCESS_RENEWAL_INTERVAL_SECONDS = 30 * 86_400.0  # Beyond that count. So no burs
 class AccessRequests:
     def __init__(self, node: Node, author: RecordAuthor) -> None:
         self._hub_name = node.name
+        self._catalog = node.catalog
+        self._links = node.links
         self._settings = node.catalog.settings
         self._get_wall_time = node.environment.get_wall_time
         self._clock = node.clock
@@ -39,8 +42,9 @@ class AccessRequests:
         self._check_not_revoked(request.name)
         self._check_unused(request.token_hash)
         # Only this hub redeems the invitation, so its own clock sets the expiry time.
-        invitation = Invitation(request.token_hash, self._hub_name, self._get_wall_time() + request.lifetime_seconds)
-        epoch = existing.epoch + 1 if existing else 0
+        expiry_time = self._get_wall_time() + request.lifetime_seconds
+        invitation = Invitation(request.token_hash, self._hub_name, expiry_time, is_addition=not request.is_reissue)
+        epoch = self._author.resolve_version(Credential, request.name, request.version)
         credential = Credential(name=request.name, role="site", token_hashes=(), epoch=epoch, invitation=invitation)
         await self._author.publish_settings([credential], principal.name, request.reason)
         return invitation.expiry_time
@@ -53,6 +57,7 @@ class AccessRequests:
             raise ConflictError(f"Only {invitation.hub} accepts this join code.")
         if not credential.token_hashes:
             self._check_unused(request.token_hash)
+            self._author.check_writable()  # A refusal that stores no record must not claim the invitation.
             # Single use: no other hub redeems this invitation, and this one claims it before its first await. The claim
             # outlasts a failed publication, whose record may still take effect.
             if self._claimed_hashes.setdefault(invitation, request.token_hash) == request.token_hash:
@@ -70,7 +75,8 @@ class AccessRequests:
         self._check_site(request.name)
         if request.state != "revoked":
             self._check_not_revoked(request.name)
-        access = SiteAccess(name=request.name, state=request.state)
+        version = self._author.resolve_version(SiteAccess, request.name, request.version)
+        access = SiteAccess(name=request.name, state=request.state, version=version)
         await self._author.publish_settings([access], principal.name, request.reason)
         return Empty()
 
@@ -92,14 +98,39 @@ class AccessRequests:
 
     async def handle_replace_operator_token(self, principal: Principal, request: ReplaceOperatorToken) -> Empty:
         credential = self._tokens.get_credential(principal.token_hash)
-        self._check_unused(request.token_hash)
-        earlier_times = credential.succession.replacement_times if credential.succession else ()
-        succession = Succession((*earlier_times, self._clock.get_time()), tuple(self._settings.list_valid_nonces()))
-        credential = msgspec.structs.replace(
-            credential, token_hashes=(request.token_hash,), epoch=credential.epoch + 1, succession=succession
-        )
+        succession = credential.succession or Succession((), ())
+        if request.token_hash == principal.token_hash:
+            if not succession.is_provisional:
+                return Empty()
+            succession = msgspec.structs.replace(succession, is_provisional=False)
+        else:
+            self._check_unused(request.token_hash)
+            if request.token_hash in succession.replaced_hashes:
+                raise ConflictError("token_hash belongs to a replaced token. Delete the kit's .next file, and retry.")
+            succession = Succession(
+                (*succession.replacement_times, self._clock.get_time()),
+                tuple(self._settings.list_valid_nonces()),
+                (*succession.replaced_hashes, *credential.token_hashes),
+                request.is_provisional,
+            )
+            epoch = credential.epoch + 1
+            credential = msgspec.structs.replace(credential, token_hashes=(request.token_hash,), epoch=epoch)
+        credential = msgspec.structs.replace(credential, succession=succession)
         await self._author.publish_settings([credential], principal.name, request.reason)
         return Empty()
+
+    async def announce_start(self) -> None:
+        """Set `has_started` in the credential of this hub, if an operator added it, as soon as it can take replicas."""
+        await self._links.changed.wait_until(lambda: any(link.completed_sync for link in self._links.list_reachable()))
+        await self._catalog.changed.wait_until(self._is_start_unannounced)
+        credential = msgspec.structs.replace(self._settings.get_all(Credential)[self._hub_name], has_started=True)
+        await self._author.publish_settings([credential], self._hub_name, "first start")
+
+    def _is_start_unannounced(self) -> bool:
+        credential = self._settings.get(Credential, self._hub_name)
+        if credential is None or credential.has_started or not (credential.authorization and credential.token_hashes):
+            return False
+        return all(get_kind(stream) != Kind.SETTING for stream in self._catalog.pending_heads)
 
     def _check_renewal_limit(self, node_name: str, renewals: list[RenewedToken]) -> None:
         now, new_expiry_time = self._clock.get_time(), self._get_new_expiry_time()

@@ -49,6 +49,10 @@ def _describe_action(setting: settings.Setting) -> str | None:
             action = _MEMBER_ACTIONS[setting.state]
         case settings.SiteAccess():
             action = _ACCESS_ACTIONS[setting.state]
+        case settings.Credential(invitation=settings.Invitation(is_addition=True), token_hashes=()):
+            action = "site add"
+        case settings.Credential(succession=settings.Succession(is_provisional=True)):
+            action = "operator reissue request"
         case settings.Credential(role="site"):
             action = "site join" if setting.token_hashes else "site reissue" if setting.epoch else "site add"
         case settings.Credential():

@@ -9,7 +9,7 @@ from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE, ORIGIN_BITS, Add, Dot, Kind, Prune, create_stream_id, pack_ids
 from replayhub.catalog.settings import Setting
 from replayhub.concurrency import get_time
-from replayhub.errors import UnavailableError
+from replayhub.errors import ConflictError, UnavailableError
 from replayhub.hub.authorization import authorize_setting
 from replayhub.node.clock import NetworkClock
 from replayhub.node.environment import Environment
@@ -18,6 +18,7 @@ from replayhub.transport.messages.base import Upload
 
 CONFIRMATION_TIMEOUT_SECONDS = 8.0
 MAX_PRUNE_PAUSE_SECONDS = 0.1
+MAX_REQUESTED_VERSION = 2**53  # Above it, versions rise by 1, so that no request can exhaust those of a key.
 
 
 class RecordAuthor:
@@ -28,7 +29,7 @@ class RecordAuthor:
         self._create_nonce = environment.create_nonce
         self._clock = clock
         self._get_wall_time = environment.get_wall_time
-        self._check_writable = check_writable
+        self.check_writable = check_writable
         # R1: the origin exists only in this process, so a restored disk cannot reuse a dot. It enters version vectors
         # with its first record, so a restart without a write costs nothing.
         self._origin = environment.random.getrandbits(ORIGIN_BITS)
@@ -59,17 +60,34 @@ class RecordAuthor:
             busy_seconds = get_time() - start_time
         return dot
 
+    def resolve_version(self, setting_type: type[Setting], name: str, requested_version: int | None) -> int:
+        """Return the version for an operator's change of a key. Publish the change without an await in between.
+
+        The operator's host sets `requested_version`, so its commands keep their order at hubs that missed one, that
+        have a wrong clock, or that receive a request after its retry.
+        """
+        settings = self._catalog.settings
+        if requested_version is None:
+            return settings.create_change_version(setting_type, name, self._clock.get_time())
+        current_version = settings.get_change_version(setting_type, name)
+        if requested_version <= current_version:
+            raise ConflictError(
+                f"Another command has changed {name}: version={requested_version} is not above {current_version}. "
+                "Nothing was changed. Run the command again."
+            )
+        return max(current_version + 1, min(requested_version, MAX_REQUESTED_VERSION))
+
     async def publish_settings(self, settings: Sequence[Setting], actor: str, reason: str) -> None:
         records = []
         for setting in settings:
             setting = authorize_setting(setting, self._catalog.settings, self._create_nonce)
             current = self._catalog.settings.get(type(setting), setting.name)
-            version, time = current.version + 1 if current else 1, self._get_wall_time()
+            version, time = max(setting.version, current.version + 1 if current else 1), self._get_wall_time()
             records.append(msgspec.structs.replace(setting, version=version, actor=actor, reason=reason, time=time))
         await self.publish_records(Kind.SETTING, records)
 
     async def publish_records(self, kind: Kind, records: Sequence[msgspec.Struct]) -> Dot:
-        self._check_writable()
+        self.check_writable()
         dot = await self._catalog.append_records(create_stream_id(self._origin, kind), records)
         # R2: a dot is in effect only after a second hub has committed the record and this hub has committed that fact.
         if await self._catalog.changed.wait_until(

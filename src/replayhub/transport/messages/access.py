@@ -7,7 +7,7 @@ import msgspec
 from replayhub.catalog.settings import AccessState, HubMember
 from replayhub.catalog.vectors import Heads
 from replayhub.names import Name
-from replayhub.transport.messages.base import DEFAULT_REASON, Empty, Reason, Request
+from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, Reason, Request
 
 MAX_INVITATION_SECONDS = 30 * 86_400.0
 
@@ -22,6 +22,7 @@ class InviteSite(Request[float]):
     lifetime_seconds: Annotated[float, msgspec.Meta(gt=0, le=MAX_INVITATION_SECONDS)]
     is_reissue: bool = False  # The site has joined before, and all its tokens are to be refused from now on.
     reason: Reason = DEFAULT_REASON
+    version: Count | None = None  # From `Settings.create_change_version`. By default, the hub creates it.
 
 
 class JoinSite(Request[list[HubMember]]):
@@ -34,6 +35,7 @@ class SetSiteAccess(Request[Empty]):
     name: Name
     state: AccessState
     reason: Reason = DEFAULT_REASON
+    version: Count | None = None  # From `Settings.create_change_version`. By default, the hub creates it.
 
 
 class RenewToken(Request[Empty]):
@@ -43,8 +45,11 @@ class RenewToken(Request[Empty]):
 
 
 class ReplaceOperatorToken(Request[Empty]):
+    """With the hash of the token that authenticates it, confirms a provisional replacement."""
+
     token_hash: TokenHash
     reason: Reason = DEFAULT_REASON
+    is_provisional: bool = False  # Until it is confirmed, a retry with another token prevails over it.
 
 
 class AuditEvent(msgspec.Struct):

@@ -7,7 +7,7 @@ import msgspec
 from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, Settings, TaskSchema
 from replayhub.names import Name, SegmentId
 from replayhub.segment.header import MAX_COLUMN_COUNT
-from replayhub.transport.messages.base import DEFAULT_REASON, Empty, Reason, Request, SegmentIds
+from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, Reason, Request, SegmentIds
 
 LOSS_REMEDY = "Publish it again, or accept the loss with 'replayhub outbox acknowledge'."
 
@@ -18,11 +18,13 @@ class SetSchema(Request[Empty]):
     task: Name
     columns: Annotated[dict[str, ColumnSchema], msgspec.Meta(max_length=MAX_COLUMN_COUNT)]
     reason: Reason = DEFAULT_REASON
+    version: Count | None = None  # From `Settings.create_change_version`. By default, the hub creates it.
 
 
 class SetSchemaPolicy(Request[Empty]):
     is_required: bool
     reason: Reason = DEFAULT_REASON
+    version: Count | None = None  # From `Settings.create_change_version`. By default, the hub creates it.
 
 
 class SchemaList(msgspec.Struct):
