@@ -4,7 +4,7 @@ import itertools
 from dataclasses import dataclass, field
 
 from replayhub.errors import StorageFullError, UnavailableError
-from replayhub.store.volume import FileStatus
+from replayhub.store.volume import DiskError, FileStatus
 
 FREE_BYTES = 10**12
 
@@ -67,6 +67,9 @@ class SimulatedFile:
 
     read_cached = read
 
+    def drop_cached_pages(self):
+        pass
+
     def close(self):
         pass
 
@@ -123,6 +126,11 @@ class SimulatedVolume:
             inode.has_failed_sync = True
             raise UnavailableError("A simulated fsync failed.")
         inode.is_synced = not inode.has_failed_sync
+
+    def sync_file(self, segment_id):
+        if segment_id not in self.directory.names:
+            raise DiskError("A disk operation failed: No such file or directory.")
+        self.sync_inode(self.directory.names[segment_id])
 
     def sync_names(self, segment_ids):
         for segment_id in segment_ids:

@@ -28,6 +28,7 @@ class PruneCleanup:
         volume, run_blocking = self._durable_files.volume, self._durable_files.run_blocking
         prunes = self._catalog.look_up(await run_blocking(lambda: volume.list_ids(QUARANTINE))).prunes
         # R5: a prune is in effect. Where a replica or outbox file exists too, its owner deletes both.
-        if orphan_ids := [segment_id for segment_id in prunes if volume.get_status(segment_id) is None]:
-            await run_blocking(lambda: volume.delete_files(orphan_ids))
+        orphan_ids = [segment_id for segment_id in prunes if volume.get_status(segment_id) is None]
+        if orphan_ids and (errors := await self._durable_files.delete_each(orphan_ids)):
+            raise errors[min(errors)]
         await self._has_new_prunes.wait()

@@ -8,15 +8,18 @@ cover a block that changes on the disk, so every reader hashes the bytes that it
 import asyncio
 import contextlib
 import itertools
+import logging
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from replayhub.concurrency import KeyedLock, Signal, get_time
-from replayhub.errors import ReplayHubError
+from replayhub.errors import ReplayHubError, UnavailableError
 from replayhub.store.files import CATALOG_RESERVE_BYTES, SegmentFiles
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import SHARDS, DiskError, FileStatus, Volume
+
+logger = logging.getLogger(__name__)
 
 MAX_ENTRY_COUNT = 100_000
 EVICTION_CANDIDATE_COUNT = 16
@@ -55,7 +58,7 @@ class SegmentCache:
 
     async def load_entries(self) -> None:
         """Index the files of an earlier process as unverified, and discard the pruned ones."""
-        shards = await self.files.run_blocking(lambda: [self._volume.list_ids(shard) for shard in SHARDS])
+        shards = await self.files.run_blocking(lambda: list(map(self._list_shard, SHARDS)))
         for segment_ids in filter(None, shards):
             async with self._locks.hold(*segment_ids):
                 for segment_id in segment_ids:
@@ -64,6 +67,13 @@ class SegmentCache:
                             self._insert_entry(segment_id, is_verified=False)
             await self.reclaim_space(0)
             await asyncio.sleep(0)
+
+    def _list_shard(self, shard: str) -> list[str]:
+        try:
+            return self._volume.list_ids(shard)
+        except DiskError as error:
+            logger.warning("Cannot list the directory cache/%s. %s", shard, error)
+            return []
 
     def is_ready(self, segment_id: str) -> bool:
         """Return whether the file can be served as it is, and if so mark it as recently used."""
@@ -78,11 +88,17 @@ class SegmentCache:
         return entry if entry and entry.trusted_until > get_time() else None
 
     async def verify_entry(self, segment_id: str) -> bool:
-        """Hash a cached file, and discard it if it is damaged or unreadable. Return whether it is now ready."""
+        """Hash a cached file, and discard it if it is damaged. Return whether it is now ready."""
         async with self._locks.hold(segment_id):
             if segment_id not in self._entries:
                 return False
-            if await self.files.is_usable(segment_id) and segment_id in self._entries:
+            try:
+                header = await self.files.verify_file(segment_id)
+            except DiskError:  # It may be the last copy. It stays unverified until it is readable, replaced or evicted.
+                if entry := self._entries.get(segment_id):
+                    entry.trusted_until = 0.0
+                return False
+            if header and segment_id in self._entries:
                 self._insert_entry(segment_id, is_verified=True)
                 return True
             self.discard([segment_id])
@@ -144,7 +160,7 @@ class SegmentCache:
         if errors := await self._delete_batch():
             raise DiskError(f"Cannot delete the cached segment {min(errors)}. {errors[min(errors)]}")
 
-    async def _delete_batch(self) -> dict[str, DiskError]:
+    async def _delete_batch(self) -> dict[str, UnavailableError]:
         batch, errors = list(itertools.islice(self._discarded, DELETION_BATCH_SIZE)), {}
         async with self._locks.hold(*batch):
             # No promise counts a cached file. An open file or memory map keeps its bytes after the unlink.

@@ -4,14 +4,20 @@ import functools
 from collections.abc import AsyncGenerator, Callable
 
 from replayhub.concurrency import BlockingRunner
-from replayhub.errors import UnavailableError
 from replayhub.store.blocks import BLOCK_BYTES
-from replayhub.store.volume import Chunk, ReadableFile
+from replayhub.store.volume import Chunk, DiskError, ReadableFile
 
 READ_CHUNK_BYTES = 256 * 1024
 UPLOAD_CHUNK_BYTES = BLOCK_BYTES  # Each costs a round trip between the event loop and the HTTP client's threads.
 
 ChunkReader = Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
+
+
+def read_chunk(file: ReadableFile, offset: int, length: int) -> Chunk:
+    """Return between 1 and `length` bytes, or raise DiskError."""
+    if chunk := file.read(offset, length):
+        return chunk
+    raise DiskError(f"The segment file ends at byte {offset}; expected at least {offset + length} bytes.")
 
 
 def create_chunk_reader(
@@ -20,9 +26,8 @@ def create_chunk_reader(
     async def read_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
         while start < stop:
             length = min(chunk_bytes, stop - start)
-            chunk = file.read_cached(start, length) or await run_blocking(functools.partial(file.read, start, length))
-            if not chunk:
-                raise UnavailableError(f"The segment file ends at byte {start}; expected {stop} bytes.")
+            read_from_disk = functools.partial(read_chunk, file, start, length)
+            chunk = file.read_cached(start, length) or await run_blocking(read_from_disk)
             start += len(chunk)
             yield chunk
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import io
+import logging
 import mmap
 import os
 import shutil
@@ -16,6 +17,8 @@ from replayhub.names import is_segment_id
 from replayhub.store.blocks import BLOCK_BYTES, allocate_block, slice_block
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.store.volume import QUARANTINE, Chunk, DiskError, FileStatus
+
+logger = logging.getLogger(__name__)
 
 MAX_QUARANTINED_FILE_COUNT = 100
 READ_AHEAD_BYTES = 8 * 1024 * 1024
@@ -69,6 +72,10 @@ class DiskFile:
         except OSError:
             return None
         return buffer
+
+    @translate_os_errors()
+    def drop_cached_pages(self) -> None:
+        os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def close(self) -> None:
         self._file.close()
@@ -144,17 +151,27 @@ class DiskVolume:
         self.is_durable = is_durable
         # R5: temporary files were never published, so no acknowledgement counted them.
         shutil.rmtree(root / "tmp", ignore_errors=True)
-        for name in ("tmp", QUARANTINE):
-            (root / name).mkdir(parents=True, exist_ok=True)
+        if not (root / "tmp").is_dir():
+            (root / "tmp").unlink(missing_ok=True)
+        self._prepare_directory("tmp", 0o2700)
         self._shards = {path.name for path in root.glob("??")}
-        # Agents in the node's group can open a file whose ID the site gave them, and can list none.
-        for name in ("tmp", QUARANTINE, *self._shards):
-            (root / name).chmod((root / name).stat().st_mode & (0o2710 if name in self._shards else 0o2700))
+        for name in (QUARANTINE, *self._shards):
+            try:
+                # Agents in the node's group can open a file whose ID the site gave them, and can list none.
+                self._prepare_directory(name, 0o2700 if name == QUARANTINE else 0o2710)
+            except OSError as error:  # Operations on its files fail one by one, and a vouch syncs its names again.
+                logger.warning("The directory %s is unusable: %s.", root / name, error.strerror)
         self.device_id = root.stat().st_dev
         if is_durable:
-            # A killed process may have left a rename unsynced. This process may vouch for that file.
-            for directory in (*(root / shard for shard in self._shards), root, root.parent):
-                sync_path(directory)
+            sync_path(root)
+            sync_path(root.parent)
+
+    def _prepare_directory(self, name: str, mode_mask: int) -> None:
+        path = self.root / name
+        path.mkdir(parents=True, exist_ok=True)
+        path.chmod(path.stat().st_mode & mode_mask)
+        if self.is_durable:  # A killed process may have left a rename unsynced.
+            sync_path(path)
 
     def get_path(self, segment_id: str) -> str:
         return f"{self.root}/{segment_id[:2]}/{segment_id}"
@@ -205,6 +222,10 @@ class DiskVolume:
         except (FileNotFoundError, NotADirectoryError):
             return []
         return sorted(name for name in names if shard in (name[:2], QUARANTINE) and is_segment_id(name))
+
+    @translate_os_errors()
+    def sync_file(self, segment_id: str) -> None:
+        sync_path(self.get_path(segment_id))
 
     @translate_os_errors()
     def sync_names(self, segment_ids: Iterable[str]) -> None:

@@ -3,13 +3,15 @@
 import contextlib
 import functools
 import math
-from collections.abc import AsyncIterator, Iterable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Iterable
 
 from replayhub.concurrency import BlockingRunner, TimedRunner
-from replayhub.errors import InvalidRequestError, StorageFullError
+from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT
+from replayhub.store.chunks import read_chunk
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import DiskError, TemporaryFile, Volume
 
@@ -21,7 +23,7 @@ CATALOG_RESERVE_BYTES = 64 * 1024 * 1024
 class SegmentFiles:
     def __init__(self, volume: Volume, run_blocking: BlockingRunner) -> None:
         self.volume = volume
-        self.run_blocking = run_blocking
+        self.run_blocking = TimedRunner(run_blocking)
         self.incoming_bytes = 0
         self.incoming_ids: list[str] = []  # One item for each open transfer.
         self.incoming_runner = TimedRunner(run_blocking)  # Its calls are short: one block, or one sync.
@@ -63,13 +65,16 @@ class SegmentFiles:
         if file is None:
             return None
 
-        def hash_chunk(offset: int) -> None:
-            verifier.update(file.read(offset, BLOCK_BYTES))
+        def hash_chunk(offset: int) -> int:
+            if from_disk and offset == 0:
+                file.drop_cached_pages()
+            verifier.update(chunk := read_chunk(file, offset, min(BLOCK_BYTES, file.size - offset)))
+            return len(chunk)
 
         try:
-            verifier = SegmentVerifier(segment_id, file.size)
-            for offset in range(0, file.size, BLOCK_BYTES):
-                await self.run_blocking(functools.partial(hash_chunk, offset))
+            verifier, offset = SegmentVerifier(segment_id, file.size), 0
+            while offset < file.size:  # Only bytes that were read can prove damage, so a short read skips none.
+                offset += await self.run_blocking(functools.partial(hash_chunk, offset))
             return verifier.finish()
         except InvalidRequestError:
             return None
@@ -83,16 +88,42 @@ class SegmentFiles:
         except DiskError:
             return False
 
-    async def delete_each(self, segment_ids: Iterable[str]) -> dict[str, DiskError]:
+    def get_size(self, segment_id: str) -> int | None:
+        """Return the size of a file, or None if it is missing. Raise DiskError if it cannot be opened."""
+        if file := self.volume.open_file(segment_id):
+            with contextlib.closing(file):
+                return file.size
+        return None
+
+    def is_absent(self, segment_id: str) -> bool:
+        """Return whether the disk confirms that there is no such file. An error confirms nothing."""
+        try:
+            return self.get_size(segment_id) is None
+        except DiskError:
+            return False
+
+    async def delete_each(self, segment_ids: Iterable[str]) -> dict[str, UnavailableError]:
         """Delete the files that can be deleted, and return the errors of the others by ID."""
-        errors = {}
+        return await self._collect_errors(self.volume.delete_files, [[segment_id] for segment_id in segment_ids])
 
-        def delete_files() -> None:
-            for segment_id in segment_ids:
+    async def sync_each_name(self, segment_ids: Iterable[str]) -> dict[str, UnavailableError]:
+        """Sync the names whose directory can be synced, and return the errors of the others by ID."""
+        by_shard = defaultdict(list)
+        for segment_id in segment_ids:
+            by_shard[segment_id[:2]].append(segment_id)
+        return await self._collect_errors(self.volume.sync_names, by_shard.values())
+
+    async def _collect_errors(
+        self, operation: Callable[[list[str]], None], batches: Iterable[list[str]]
+    ) -> dict[str, UnavailableError]:
+        errors: dict[str, UnavailableError] = {}
+
+        def apply_operation() -> None:
+            for segment_ids in batches:
                 try:
-                    self.volume.delete_files([segment_id])
-                except DiskError as error:
-                    errors[segment_id] = error
+                    operation(segment_ids)
+                except UnavailableError as error:
+                    errors.update(dict.fromkeys(segment_ids, error))
 
-        await self.run_blocking(delete_files)
+        await self.run_blocking(apply_operation)
         return errors

@@ -31,6 +31,7 @@ def read_intact(volume: Volume, segment_ids: Iterable[str]) -> dict[str, bytes]:
             if file := volume.open_uncached(segment_id):
                 with contextlib.closing(file):
                     if file.size <= MAX_SMALL_SEGMENT_BYTES:
+                        file.drop_cached_pages()
                         contents[segment_id] = bytes(file.read(0, file.size))
     return {segment_id: content for segment_id, content in contents.items() if _is_intact(segment_id, content)}
 

@@ -28,10 +28,13 @@ class ReadableFile(Protocol):
     size: int
 
     def read(self, offset: int, length: int) -> Chunk:
-        """Return up to `length` bytes, and none only at the end of the file."""
+        """Return up to `length` bytes, and none only at the end of the file. A read ends early before a bad block."""
 
     def read_cached(self, offset: int, length: int) -> Chunk | None:
         """Return up to `length` bytes if that needs no disk access."""
+
+    def drop_cached_pages(self) -> None:
+        """Evict the file from the page cache, which ext4 with `data=journal` reads in spite of O_DIRECT."""
 
     def close(self) -> None: ...
 
@@ -61,7 +64,8 @@ class Volume(Protocol):
     def open_uncached(self, segment_id: str) -> ReadableFile | None:
         """Like `open_file`, but reads come from the disk itself."""
 
-    def get_status(self, segment_id: str) -> FileStatus | None: ...
+    def get_status(self, segment_id: str) -> FileStatus | None:
+        """Return None if the file is missing or inaccessible. Only `open_file` distinguishes the two."""
 
     def get_path(self, segment_id: str) -> str: ...
 
@@ -69,6 +73,9 @@ class Volume(Protocol):
 
     def list_ids(self, shard: str) -> list[str]:
         """Return the IDs that start with `shard`, in order; for QUARANTINE, those of the quarantined files."""
+
+    def sync_file(self, segment_id: str) -> None:
+        """Make the content of a named file durable."""
 
     def sync_names(self, segment_ids: Iterable[str]) -> None:
         """Make the directory entries of `segment_ids`, or their absence, durable."""
