@@ -19,6 +19,14 @@ _ADDRESS_PATTERN = re.compile(r"[A-Za-z0-9._:\[\]-]+")
 Name = Annotated[str, msgspec.Meta(pattern=NAME_PATTERN.pattern)]
 SegmentId = Annotated[str, msgspec.Meta(pattern=_SEGMENT_ID_PATTERN.pattern)]
 
+UNKNOWN_NAME = "unknown"  # The site and agent of a file that was found without its metadata.
+REPAIR_AGENT = "replayhub-repair"  # Marks a site's upload of a cached copy, which any site may have published.
+
+
+def is_publisher(site: str, agent: str) -> bool:
+    """Return whether `site` and `agent` come from a publication, rather than from an adoption or a repair."""
+    return (site, agent) != (UNKNOWN_NAME, UNKNOWN_NAME) and agent != REPAIR_AGENT
+
 
 def validate_name(name: object, kind: str) -> str:
     """Return `name` if it is a valid name for a `kind`, such as "task", "agent", "site" or "hub"."""

@@ -15,6 +15,7 @@ from replayhub.catalog.settings import Setting, Settings
 from replayhub.catalog.vectors import Heads, VersionVector
 from replayhub.concurrency import Signal
 from replayhub.errors import SegmentPrunedError, UnavailableError
+from replayhub.names import is_publisher
 
 PAGE_POSITION_COUNT = 2048
 
@@ -35,6 +36,11 @@ class Lookup:
     adds: dict[str, dict[int, Add]] = field(default_factory=dict)  # For each live ID, its adds by position.
     prunes: dict[str, Prune] = field(default_factory=dict)
     damaged_adds: list[tuple[str, int]] = field(default_factory=list)  # With `skip_damaged_adds`: IDs and positions.
+
+
+def select_publications(adds: dict[int, Add]) -> dict[int, Add]:
+    """Return those of a segment's `adds` that name a publisher, or all if none does. Earlier releases wrote others."""
+    return {position: add for position, add in adds.items() if is_publisher(add.site, add.agent)} or adds
 
 
 class CatalogView:
@@ -144,7 +150,7 @@ class CatalogView:
         lookup = self.look_up([segment_id])
         if prune := lookup.prunes.get(segment_id):
             raise SegmentPrunedError(f"Segment {segment_id} was pruned by {prune.actor}: {prune.reason!r}.")
-        return next(iter(lookup.adds.get(segment_id, {}).values()), None)
+        return next(iter(select_publications(lookup.adds.get(segment_id, {})).values()), None)
 
     def check_not_pruned(self, segment_id: str) -> None:
         self.get_add(segment_id)
@@ -166,14 +172,15 @@ class CatalogView:
         span = range(positions[0], positions[-1] + 1)
         adds = self.read_adds(span if len(span) == len(positions) else positions)
         adds = {position: add for position, add in adds.items() if matches(add)}
-        for position in rows.find_duplicates(self.database, span) & adds.keys():
+        unattributed = {position for position, add in adds.items() if not is_publisher(add.site, add.agent)}
+        for position in rows.find_duplicates(self.database, span) & adds.keys() | unattributed:
             if position != self._select_listed_position(adds[position].id, matches):
                 del adds[position]
         return adds
 
     def _select_listed_position(self, segment_id: str, matches: Callable[[Add], bool]) -> int | None:
         """Choose among the matching adds of a segment: the one not marked as a duplicate, else the lowest."""
-        adds = self.look_up([segment_id]).adds.get(segment_id, {})
+        adds = select_publications(self.look_up([segment_id]).adds.get(segment_id, {}))
         return min(
             sorted(position for position, add in adds.items() if matches(add)),
             key=lambda position: len(rows.find_duplicates(self.database, range(position, position + 1))),

@@ -47,6 +47,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     site_names = sorted({*client.settings.list_site_names(), *latest})
     problems = _list_replication_problems(outcomes)
     problems += [problem for hub in hubs.values() for problem in _find_disk_problems(hub)]
+    problems += [_describe_unlisted(hub) for hub in hubs.values() if hub.unlisted_count]
     problems += _find_cap_problems(hubs)
     problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]
     problems += map(str, [*find_saving_problems(hubs.values()), *clock_problems])
@@ -87,8 +88,19 @@ def describe_single_copies(hub: HubStatus) -> str:
 
 
 def describe_losses(hub: HubStatus) -> str:
-    named_ids = " ".join(hub.lost_ids) + (" and more" if hub.lost_count > len(hub.lost_ids) else "")
-    return f"{hub.name} reports lost segments, of which no hub has a copy: {hub.lost_count:,} ({named_ids})."
+    return f"{hub.name} reports lost segments, of which no hub has a copy: {_format_ids(hub.lost_count, hub.lost_ids)}."
+
+
+def _describe_unlisted(hub: HubStatus) -> str:
+    return (
+        f"{hub.name} has replicas that it cannot list, because their site is unknown or a schema refuses them: "
+        f"{_format_ids(hub.unlisted_count, hub.unlisted_ids)}. "
+        "Start any stopped site, change the schema, or prune their IDs."
+    )
+
+
+def _format_ids(total_count: int, named_ids: list[str]) -> str:
+    return f"{total_count:,} ({' '.join(named_ids)}{' and more' if total_count > len(named_ids) else ''})"
 
 
 def describe_link(site: SiteStatus) -> str:

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -89,7 +90,7 @@ class Hub(Node):
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
         self.evictor = Evictor(self.replicas, self.surveyor)
-        self.upload_completer = UploadCompleter(self.replicas, self.surveyor, self.author)
+        self.upload_completer = UploadCompleter(self.catalog, self.replicas, self.surveyor, self.author)
         self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.evictor, self.upload_completer)
         self.restorer = Restorer(self, self.replicas, self.surveyor, self.moves)
         self.census = Census(self.catalog, self.links, self.replicas.index, self.surveyor, self.get_hub_state)
@@ -289,6 +290,8 @@ class Hub(Node):
             + self.replicas.index.count_missing(NO_PARTNER, UNAVAILABLE),
             lost_count=self.replicas.index.count_missing(LOST),
             lost_ids=self.replicas.index.list_lost_ids(status.MAX_NAMED_LOST_COUNT),
+            unlisted_count=len(self.upload_completer.blocked),
+            unlisted_ids=list(itertools.islice(self.upload_completer.blocked, status.MAX_NAMED_LOST_COUNT)),
             repair_backlog_count=sum(group.replica_count for group in groups if group.is_due),
             is_accepting=self.replicas.is_accepting,
             network_time=network_time,

@@ -88,9 +88,9 @@ class Repairer:
                 for name in plan.acquirers:
                     request = requests.setdefault((name, copy_count), AcquireReplicas([], [], copy_count))
                     (request.deferrable if is_deferrable else request.segments).append(replica.get_upload())
-            if is_listed:
+            if is_listed or replica.id in self._completer.blocked:
                 self._evictor.set_vouchers(replica.id, plan.vouchers)
-            elif self._node.is_ready:  # Otherwise, a missing add is more likely one that has yet to arrive.
+            if not is_listed and self._node.is_ready:  # Before that, a missing add has probably yet to arrive.
                 self._completer.enqueue_if_overdue(replica, holders - {own_name})
             outcome = settled if plan.is_settled and is_listed else unsettled
             outcome.append(self._update_partner(replica, ranking, survey))

@@ -10,6 +10,7 @@ from replayhub.errors import UnavailableError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replicas import ReplicaStore
+from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
@@ -30,6 +31,8 @@ class UploadReceiver:
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
+        if upload.agent == REPAIR_AGENT:
+            upload = self._attribute_repair(upload)
         async with self._create_incoming(upload) as incoming:
             if not self._list_peers(upload):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
@@ -39,6 +42,12 @@ class UploadReceiver:
         await self._author.publish_add(upload, incoming.get_header())
         # P1: the add is now durable on two hubs too, so the loss of any one hub loses neither bytes nor listing.
         return UploadResult("saved")
+
+    def _attribute_repair(self, upload: Upload) -> Upload:
+        """The site that sends a cached copy need not be its publisher, so only an existing add can attribute it."""
+        if (add := self._node.catalog.get_add(upload.id)) is None:
+            raise UnavailableError(f"Hub {self._node.name} does not list segment {upload.id}, so it cannot repair it.")
+        return msgspec.structs.replace(upload, site=add.site, agent=add.agent)
 
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         async with self._create_incoming(upload) as incoming:

@@ -1,31 +1,51 @@
 """Lists the verified bytes that an interrupted upload left without an add (R5)."""
 
 import contextlib
+import logging
 from collections.abc import Set
 
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.database import Transaction
 from replayhub.concurrency import Signal, map_concurrently
-from replayhub.errors import SegmentPrunedError
+from replayhub.errors import SchemaMismatchError, SegmentPrunedError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.replica_index import Replica
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import SURVEY_BATCH_SIZE, Surveyor
+from replayhub.names import is_publisher
+from replayhub.node.schemas import check_schema
+from replayhub.segment.header import SegmentHeader
+
+logger = logging.getLogger(__name__)
 
 COMPLETION_CONCURRENCY = 8
 MIN_ATTEMPT_COUNT = 5  # About seven seconds, by which an upload that is still running has created its own add.
 
 
 class UploadCompleter:
-    """The queue is only in memory: a replica stays due until its segment is listed."""
+    """Its state is only in memory: a replica stays due until its segment is listed.
 
-    def __init__(self, replicas: ReplicaStore, surveyor: Surveyor, author: RecordAuthor) -> None:
+    A replica is *blocked* if its publisher is unknown, because no recall would select its add, or if the schemas refuse
+    it. It is kept and repaired like any other, until a publication lists it, the schemas change or its ID is pruned.
+    """
+
+    def __init__(self, catalog: Catalog, replicas: ReplicaStore, surveyor: Surveyor, author: RecordAuthor) -> None:
+        self.blocked: dict[str, SegmentHeader | None] = {}  # By ID, with the header if the schemas refused it.
+        self._catalog = catalog
         self._replicas = replicas
         self._surveyor = surveyor
         self._author = author
         self._queue: dict[str, tuple[Replica, list[str]]] = {}
         self._queued = Signal()
+        catalog.add_listeners.append(lambda transaction, adds: self._unblock_ids(transaction, [add.id for add in adds]))
+        catalog.prune_listeners.append(self._unblock_ids)
 
     def enqueue_if_overdue(self, unlisted: Replica, other_holders: Set[str]) -> None:
-        if other_holders and unlisted.attempt_count >= MIN_ATTEMPT_COUNT and len(self._queue) < SURVEY_BATCH_SIZE:
+        if unlisted.attempt_count < MIN_ATTEMPT_COUNT or self._block_if_refused(
+            unlisted, self.blocked.get(unlisted.id)
+        ):
+            return
+        if other_holders and len(self._queue) < SURVEY_BATCH_SIZE:
             self._queue[unlisted.id] = unlisted, sorted(other_holders)
             self._queued.notify()
 
@@ -38,5 +58,31 @@ class UploadCompleter:
         vouchers = await self._surveyor.collect_vouches(other_holders, [replica.id])
         if vouchers[replica.id] and (header := await self._replicas.verify_replica(replica.id)):
             with contextlib.suppress(SegmentPrunedError):  # R4: this copy and another one were verified just now.
+                if self._catalog.get_add(replica.id) is None and self._block_if_refused(replica, header):
+                    return
                 await self._author.publish_add(replica.get_upload(), header)
             await self._replicas.index.schedule_checks([replica.id])
+
+    def _block_if_refused(self, unlisted: Replica, header: SegmentHeader | None) -> bool:
+        if reason := self._find_refusal_reason(unlisted, header):
+            if unlisted.id not in self.blocked:
+                logger.warning("The replica of %s is kept, but not listed. %s", unlisted.id, reason)
+            self.blocked[unlisted.id] = header
+        return reason is not None
+
+    def _find_refusal_reason(self, unlisted: Replica, header: SegmentHeader | None) -> str | None:
+        if not is_publisher(unlisted.site, unlisted.agent):
+            return "The site that published it is unknown."
+        try:
+            if header:
+                check_schema(self._catalog.settings, header)
+        except SchemaMismatchError as error:
+            return str(error)
+        return None
+
+    def _unblock_ids(self, transaction: Transaction, segment_ids: list[str]) -> None:
+        def remove_ids() -> None:
+            for segment_id in segment_ids:
+                self.blocked.pop(segment_id, None)
+
+        transaction.on_commit(remove_ids)

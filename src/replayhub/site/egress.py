@@ -26,10 +26,21 @@ class Egress:
         self._sent_ids = {*outbox.entries, *outbox.lost_entries}
         self._discarded_ids: set[str] = set()
         node.catalog.add_listeners.append(self._forget_listed)
+        node.catalog.add_listeners.append(self._release_listed)
 
     def _forget_listed(self, transaction: Transaction, adds: list[Add]) -> None:
         if self._sent_ids:
             transaction.on_commit(lambda: self._sent_ids.difference_update(add.id for add in adds))
+
+    def _release_listed(self, transaction: Transaction, adds: list[Add]) -> None:
+        """Hubs that lacked the schema may have saved a held entry. The schemas exempt it then, so it can complete."""
+
+        def release_entries() -> None:
+            if listed_ids := self.held_ids.intersection(add.id for add in adds):
+                self.held_ids -= listed_ids
+                self._outbox.changed.notify()
+
+        transaction.on_commit(release_entries)
 
     def may_upload_to(self, link: HubLink) -> bool:
         """Return whether this site knows the hub's schemas and, after a rebuild, all that it knew before (R16)."""

@@ -1,30 +1,28 @@
-"""Returns cached segments for which the hubs find no copy, through the outbox."""
+"""Returns cached segments for which the hubs find no copy. They are no publications, so they bypass the outbox."""
 
 import asyncio
 import logging
 
 from replayhub.concurrency import get_time
 from replayhub.errors import ReplayHubError
+from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
 from replayhub.site.lost_segments import LostSegments
-from replayhub.site.outbox import Outbox
+from replayhub.site.uploader import Uploader
 from replayhub.transport.messages.base import Upload
 
 logger = logging.getLogger(__name__)
 
-REPAIR_AGENT = (
-    "replayhub-repair"  # Not the publisher's name: an agent of that name at this site would skip the segment.
-)
 RETRY_SECONDS = 30.0  # Longer than the hubs need to take a restored segment off their lists.
 SCAN_PAGE_SIZE = 4096
 SCAN_PAUSE_SECONDS = 0.25
 
 
 class Reuploader:
-    def __init__(self, node: Node, lost_segments: LostSegments, outbox: Outbox) -> None:
+    def __init__(self, node: Node, lost_segments: LostSegments, uploader: Uploader) -> None:
         self._node = node
         self._lost_segments = lost_segments
-        self._outbox = outbox
+        self._uploader = uploader
         self._retry_times: dict[str, float] = {}
 
     async def reupload_cached(self) -> None:
@@ -40,22 +38,19 @@ class Reuploader:
                 try:
                     await self._upload_segment(segment_id)
                 except ReplayHubError as error:
-                    logger.warning("Cannot queue the cached copy of segment %s: %s", segment_id, error)
+                    logger.warning("Cannot upload the cached copy of segment %s: %s", segment_id, error)
                 self._retry_times[segment_id] = get_time() + RETRY_SECONDS
 
     def _should_upload(self, segment_id: str) -> bool:
         return (
             segment_id in self._node.cache
             and segment_id not in self._retry_times
-            and segment_id not in self._outbox.entries
+            and self._uploader.has_usable_hub()
             and self._lost_segments.is_unavailable(segment_id)
         )
 
     async def _upload_segment(self, segment_id: str) -> None:
-        """Queue one segment and wait for its upload, which leaves the outbox's capacity to the agents."""
-        # R7: the cache and then the outbox verify the hash. R8: both refuse a pruned ID, and so does the hub.
+        # R7: the cache and then the hubs verify the hash. R8: both refuse a pruned ID.
         async with self._node.open_segment_file(segment_id, may_fetch=False) as source:
-            upload = Upload(segment_id, source.size, REPAIR_AGENT)
-            await self._outbox.enqueue(upload, source.read_chunks(0, source.size))
-        logger.warning("No reachable hub has segment %s. Its cached copy is queued for upload.", segment_id)
-        await self._outbox.changed.wait_until(lambda: segment_id not in self._outbox.entries, RETRY_SECONDS)
+            await self._uploader.send_segment(Upload(segment_id, source.size, REPAIR_AGENT), source.read_chunks)
+        logger.warning("No reachable hub had segment %s. Its cached copy was uploaded.", segment_id)

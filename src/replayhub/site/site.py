@@ -8,6 +8,8 @@ from typing import Any
 from replayhub.catalog.records import Add
 from replayhub.catalog.settings import HubMember, Role
 from replayhub.concurrency import RateLimiter, repeat_forever
+from replayhub.errors import InvalidRequestError
+from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
@@ -134,7 +136,7 @@ class Site(Node):
         return [
             self.links.run_for_each(self.mirror.maintain_link),
             self.links.run_for_each(self.lost_segments.follow_hub),
-            repeat_forever(Reuploader(self, self.lost_segments, self.outbox).reupload_cached),
+            repeat_forever(Reuploader(self, self.lost_segments, self.uploader).reupload_cached),
             self.rollback_check.run(lambda link: self.mirror.rank_hubs()[:1] == [link]),
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
@@ -189,6 +191,8 @@ class Site(Node):
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
+        if upload.agent == REPAIR_AGENT:
+            raise InvalidRequestError(f"The agent name {REPAIR_AGENT!r} is reserved for repair uploads.")
         await self.rollback_check.wait_for_first_attempt()
         self.agent_tokens.check_write_access()
         async with (

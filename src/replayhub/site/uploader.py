@@ -176,6 +176,9 @@ class Uploader:
         with contextlib.closing(file):
             yield create_chunk_reader(file, files.run_blocking, UPLOAD_CHUNK_BYTES)
 
+    async def send_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
+        await upload_hedged(upload, read_chunks, self._list_hubs, self._throughput)
+
     async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
         def start_transmission(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             self._egress.record_transmission(upload.id)
@@ -184,6 +187,6 @@ class Uploader:
         await self._egress.check_upload(upload, read_chunks)
         self._start_times[upload.id] = get_time()
         try:
-            await upload_hedged(upload, start_transmission, self._list_hubs, self._throughput)
+            await self.send_segment(upload, start_transmission)
         finally:
             del self._start_times[upload.id]

@@ -5,7 +5,7 @@ import contextlib
 import heapq
 import random
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
 from typing import NamedTuple, NoReturn
 
 from replayhub.concurrency import Signal, get_time
@@ -59,7 +59,7 @@ class ChunkScheduler:
         self._refill_time = get_time()
 
     def schedule_download(self, client: str, source: SegmentSource) -> SegmentSource:
-        async def read_chunks(start: int, stop: int) -> AsyncIterator[Chunk]:
+        async def read_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             cost_factor = self._generator.uniform(*COST_FACTOR_RANGE)
             granted_stop = start + await self._wait_for_turn(client, stop - start, cost_factor)
             async for chunk in source.read_chunks(start, stop):

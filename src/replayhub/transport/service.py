@@ -1,6 +1,6 @@
 """The two sides of the API, free of I/O. HTTPS connects them in production, and a simulated network in tests."""
 
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
@@ -35,7 +35,7 @@ class Route:
 
 class SegmentSource(NamedTuple):
     size: int
-    read_chunks: Callable[[int, int], AsyncIterator[Chunk]]  # From a start offset to an exclusive stop offset.
+    read_chunks: Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
 
 
 class Service(Protocol):

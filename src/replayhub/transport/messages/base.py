@@ -9,7 +9,7 @@ from typing import Annotated, Any, Generic, Literal, TypeVar
 import msgspec
 
 from replayhub import errors
-from replayhub.names import Name, SegmentId
+from replayhub.names import UNKNOWN_NAME, Name, SegmentId
 
 R = TypeVar("R")
 
@@ -79,8 +79,8 @@ class Upload(msgspec.Struct, frozen=True):
 
     id: SegmentId
     size: Count
-    agent: Name = "unknown"
-    site: Name = "unknown"  # Believed only from a hub. A site is identified by its token.
+    agent: Name = UNKNOWN_NAME
+    site: Name = UNKNOWN_NAME  # Believed only from a hub. A site is identified by its token.
     is_replica: bool = False
     slow_hub: Name | None = None  # The hub that this upload hedges against, and the last choice for its second copy.
 

@@ -131,6 +131,8 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     clock_offsets: dict[str, float] = {}  # By how many seconds this hub and each site are ahead of `network_time`.
     lost_count: int = 0  # Segments that this hub should hold, and of which no member has a copy.
     lost_ids: list[str] = []  # The first MAX_NAMED_LOST_COUNT of them.
+    unlisted_count: int = 0  # Replicas that cannot be listed: their site is unknown, or the schemas refuse them.
+    unlisted_ids: list[str] = []  # The first MAX_NAMED_LOST_COUNT of them.
 
     def estimate_seconds_until_full(self) -> float | None:
         """Assume that the hub keeps its share of the output. Return None if its disk will not fill."""
