@@ -164,7 +164,9 @@ class Oracle:
         else:
             self._bodies[dot] = body
             if get_kind(dot[0]) == Kind.ADD:
-                segment_id = decode_add(body).id
+                segment_id = (add := decode_add(body)).id
+                is_attributed = add.site != "unknown" and add.agent != "replayhub-repair"
+                self.require(is_attributed, f"R4: {segment_id} is listed under {add.site}/{add.agent}")
                 self._add_dots[segment_id].add(dot)
                 self._world.counts["R8: add after its prune"] += segment_id in self.pruned_ids
                 self._world.counts["R14: duplicate add"] += len(self._add_dots[segment_id]) > 1

@@ -219,7 +219,10 @@ class World:
             if loss_count == agent.site.disk_loss_count
         }
         stored_ids = {segment_id for hub in self.hubs for segment_id in hub.disk.durable.names}
-        yield from self._find_unlisted(oracle.saved_ids | queued_ids | stored_ids)
+        sql = "SELECT lower(hex(id)) FROM replicas WHERE (site = 'unknown') = ?"
+        attributed_ids, adopted_ids = ({row[0] for hub in self.hubs for row in hub.query(sql, flag)} for flag in (0, 1))
+        # A file whose site no hub knows must stay unlisted, unless it was saved or a site still has it queued.
+        yield from self._find_unlisted(oracle.saved_ids | queued_ids | (stored_ids - (adopted_ids - attributed_ids)))
         if oracle.get_lowest_copy_count() < 2:
             yield "P2: a segment or record has fewer than two copies"
         for segment_id in sorted(stored_ids):
