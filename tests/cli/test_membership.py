@@ -65,7 +65,8 @@ def test_removing_a_dead_hub_ends_the_recovery_of_another(start_network):
     assert "hub-1 is recovering" in network.run_admin_cli("verify", expected_exit_code=1).stdout
     assert "cannot drain" in network.run_admin_cli(*arguments, expected_exit_code=1).stderr
 
-    network.run_admin_cli(*arguments, "--dead")
+    assert "--abandon-last-copies" in network.run_admin_cli(*arguments, "--dead", expected_exit_code=1).stderr
+    network.run_admin_cli(*arguments, "--dead", "--abandon-last-copies")
     network.hubs[0].wait_until_ready()
 
 

@@ -67,7 +67,9 @@ def test_removing_a_dead_hub_ends_a_recovery(start_network):
     recovering_hub.start("--rebuild")
     wait_until(lambda: recovering_hub.get_status().waiting_for == [dead_hub.name])
 
-    network.run_admin_cli("hub", "remove", dead_hub.name, "--dead", "--yes")
+    arguments = "hub", "remove", dead_hub.name, "--dead", "--yes"
+    assert recovering_hub.name in network.run_admin_cli(*arguments, expected_exit_code=1).stderr
+    network.run_admin_cli(*arguments, "--abandon-last-copies")
 
     network.wait_until_listed(segment_ids)
     network.wait_until_settled(segment_ids)

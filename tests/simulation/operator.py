@@ -86,7 +86,12 @@ class SimulatedOperator:
     async def remove_dead_hub(self, hub):
         self._world.record_fault("dead hub removed", hub.name)
         is_forced = self._generator.random() < 0.7  # Otherwise hubs refuse while another member is offline.
-        await self._repeat_until_accepted(RemoveHub(hub.name, is_dead=True, abandon_last_copies=is_forced))
+        request = RemoveHub(hub.name, is_dead=True, abandon_last_copies=is_forced)
+        while refusal := await self._request_change(request):
+            # Only the dead hub could end these two refusals.
+            is_awaited = any(other.node and other.node.disk.is_recovering for other in self._world.hubs)
+            request.abandon_last_copies |= is_awaited or "removed without a check" in refusal
+            await asyncio.sleep(RETRY_SECONDS)
 
     def restore_capacity(self):
         """Raise the caps to make up for hubs that were removed without consent. Return whether any hub restarts."""

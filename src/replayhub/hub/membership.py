@@ -44,7 +44,7 @@ class Membership:
         self._author = author
         self._replicas = replicas
         self._sync = sync
-        self._last_copies = LastCopyCheck(node.catalog, node.links, surveyor)
+        self._last_copies = LastCopyCheck(node, surveyor)
         self._removal_lock = asyncio.Lock()
         self._seal_lock = asyncio.Lock()  # Serializes this hub's seal with the cancellation of its drain.
         self._drain: HubMember | None = None  # The record of the drain that the next two attributes describe.
@@ -92,7 +92,8 @@ class Membership:
             raise NotFoundError(f"There is no hub named {request.name}.")
         successors = tuple(sorted(self._list_active_names() - {member.name}))
         state = "removed" if request.is_dead else "leaving"
-        changed = msgspec.structs.replace(member, state=state, successors=successors)
+        is_checked = not (request.is_dead and request.abandon_last_copies)
+        changed = msgspec.structs.replace(member, state=state, successors=successors if is_checked else ())
         if member.finality >= changed.finality:
             return None
         if len(successors) < COPY_COUNT:
@@ -138,11 +139,12 @@ class Membership:
             member = self._settings.get_all(HubMember)[self._node.name]
             if self._node.follower.is_sealed or member.state == "removed":
                 raise ConflictError(f"{member.name} has finished draining, so its removal cannot be cancelled.")
-            if member.state == "leaving":
-                count = member.cancellation_count + 1
-                active = msgspec.structs.replace(member, state="active", successors=(), cancellation_count=count)
-                await self._author.publish_settings([active], actor, reason)
-                logger.warning("The drain of this hub is cancelled: %s", reason)
+            # An active hub writes the record too, because its drain may not have reached it. Only this hub raises
+            # `cancellation_count`, so the record overrides every drain that was requested before it.
+            count = member.cancellation_count + 1
+            active = msgspec.structs.replace(member, state="active", successors=(), cancellation_count=count)
+            await self._author.publish_settings([active], actor, reason)
+            logger.warning("The drain of this hub is cancelled: %s", reason)
 
     async def _publish_change(
         self, principal: Principal, request: AddHub | RemoveHub, member: HubMember, *others: Setting
@@ -157,7 +159,8 @@ class Membership:
             return False
         active_names, stored_heads = self._list_active_names(), self._sync.get_stored_heads()
         holders = [link for link in self._node.links if link.heads and covers(link.heads, stored_heads)]
-        return sum(link.name in active_names for link in holders) >= COPY_COUNT
+        ready_names = {link.name for link in holders if link.state and link.state.is_ready}
+        return self._node.rollback_check.is_complete and len(ready_names & active_names) >= COPY_COUNT
 
     async def advance_departures(self) -> None:
         """Advance this hub's own drain, and remove the peers that report that they are drained."""
@@ -212,7 +215,8 @@ class Membership:
     def _may_seal(self) -> bool:
         """R13: two peers were still active after this hub began to leave, so the last two hubs to leave never seal."""
         node = self._node
-        synced = {link.name for link in node.links if link.get_sync_after(self._exchange_counts.get(link.name, 0))}
+        counts = self._exchange_counts  # A peer that is not ready may have lost the record of its own drain.
+        synced = {link.name for link in node.links if link.has_ready_sync_after(counts.get(link.name, 0))}
         may_be_cancelled = any(get_kind(stream) == Kind.SETTING for stream in node.catalog.pending_heads)
         has_successors = len(synced & self._list_active_names()) >= COPY_COUNT
         return self._replicas.is_empty and has_successors and not may_be_cancelled

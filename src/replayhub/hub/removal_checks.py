@@ -1,20 +1,22 @@
 """What must hold before a hub is removed: its replicas fit on the others, or none of them is a last copy (R13)."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.records import Add
+from replayhub.catalog.vectors import covers
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, OverloadedError
+from replayhub.hub.catch_up import SYNC_TIMEOUT_SECONDS, catch_up_with_members
 from replayhub.hub.survey import Surveyor
-from replayhub.node.links import HubLinks
+from replayhub.node.base import Node
+from replayhub.node.placement import COPY_COUNT
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.transport.messages.status import HubStatus
 from replayhub.units import format_count
 
 SCAN_STEP_SECONDS = 3.0
 SCAN_LIFETIME_SECONDS = 30.0  # After this long without a request, a scan's findings are out of date.
-SYNC_TIMEOUT_SECONDS = 5.0
 ABANDON_REMEDY = "Nothing was changed. Start the hubs that are down, or pass --abandon-last-copies."
 
 
@@ -30,20 +32,22 @@ def get_replica_capacity(hub: HubStatus, *, may_prune: bool) -> float:
 class _Scan:
     sessions: dict[str, int]  # Of the other hubs' processes. A restarted one may have lost what it reported.
     position: int | None = 0
+    unhashed: list[Add] = field(default_factory=list)  # The segments of the last page that await a hash.
     checked_count: int = 0
     last_copy_count: int = 0
     time: float = 0.0
 
 
 class LastCopyCheck:
-    def __init__(self, catalog: Catalog, links: HubLinks, surveyor: Surveyor) -> None:
-        self._catalog = catalog
-        self._links = links
+    def __init__(self, node: Node, surveyor: Surveyor) -> None:
+        self._node = node
+        self._catalog = node.catalog
+        self._links = node.links
         self._surveyor = surveyor
         self._scans: dict[str, _Scan] = {}
 
     async def check_dead_hub(self, dead_name: str) -> None:
-        """Raise ConflictError unless every saved segment has a replica on a hub other than `dead_name`.
+        """Raise ConflictError unless hubs other than `dead_name` hold every record and every saved segment.
 
         A large catalog takes several calls. All but the last raise OverloadedError.
         """
@@ -52,32 +56,44 @@ class LastCopyCheck:
         scan, start_time = self._scans.pop(dead_name, None), get_time()
         if scan is None or scan.sessions != sessions or start_time - scan.time > SCAN_LIFETIME_SECONDS:
             scan = _Scan(sessions)
-        while scan.position is not None:
+        while scan.position is not None or scan.unhashed:
             if get_time() - start_time > SCAN_STEP_SECONDS:
                 scan.time, self._scans[dead_name] = get_time(), scan
-                raise OverloadedError(f"Looking for last copies: {scan.checked_count:,} segments checked so far.")
-            adds, scan.position = self._catalog.list_page(scan.position, bool)
-            scan.checked_count += len(adds)
-            scan.last_copy_count += len(await self._find_unheld([add.id for add in adds]))
+                checked_count = scan.checked_count - len(scan.unhashed)
+                raise OverloadedError(f"Looking for last copies: {checked_count:,} segments checked so far.")
+            await self._advance_scan(scan, dead_name)
         if scan.last_copy_count:
             count = format_count(scan.last_copy_count, "segment")
             raise ConflictError(f"{dead_name} may hold the last copy of {count}. {ABANDON_REMEDY}")
 
     async def _sync_with_survivors(self, dead_name: str) -> None:
-        """R2: every add is on two hubs, so this hub lists every saved segment after a sync with all members but one."""
-        counts = {link: link.exchange_count for link in self._links if link.name != dead_name}
+        """Return once two survivors hold every record, so that R2 still holds after the removal."""
+        missing_names = await catch_up_with_members(self._node, lambda name: name == dead_name)
+        heads = self._node.catalog.vector.heads | self._node.catalog.pending_heads
+        if other_names := [name for name in missing_names if name != dead_name]:
+            cause = f"These hubs are also down, cut off, starting or recovering: {', '.join(other_names)}"
+        elif missing_names:
+            cause = f"{dead_name} has not synced since another hub was removed without a check"
+        elif not await self._links.changed.wait_until(
+            lambda: any(link.name != dead_name and covers(link.heads or {}, heads) for link in self._links),
+            SYNC_TIMEOUT_SECONDS,
+        ):
+            cause = f"No other hub has caught up with {self._node.name}"
+        else:
+            return
+        raise ConflictError(
+            f"{cause}. So {dead_name} may hold the last copy of segments and prunes that no ready hub lists. "
+            f"{ABANDON_REMEDY}"
+        )
 
-        def list_silent_names() -> list[str]:
-            return [link.name for link, count in counts.items() if not link.get_sync_after(count)]
-
-        if not await self._links.changed.wait_until(lambda: not list_silent_names(), SYNC_TIMEOUT_SECONDS):
-            raise ConflictError(
-                f"{', '.join(list_silent_names())} did not answer either, so {dead_name} may hold the last copy of "
-                f"segments, including some that no running hub lists. {ABANDON_REMEDY}"
-            )
-
-    async def _find_unheld(self, segment_ids: list[str]) -> list[str]:
-        for _ in range(2):  # One survey can miss a copy that is moving.
-            survey = await self._surveyor.survey_hubs(segment_ids)
-            segment_ids = list(self._catalog.look_up(key for key in segment_ids if not survey.count_replicas(key)).adds)
-        return segment_ids
+    async def _advance_scan(self, scan: _Scan, dead_name: str) -> None:
+        if not scan.unhashed and scan.position is not None:
+            adds, scan.position = self._catalog.list_page(scan.position, bool)
+            scan.checked_count += len(adds)
+            survey = await self._surveyor.survey_hubs([add.id for add in adds])
+            # P2: two replicas on survivors tolerate damage to either. A single one must prove that it is intact.
+            scan.unhashed = [add for add in adds if survey.count_ready_holders(add.id, dead_name) < COPY_COUNT]
+        results = await self._surveyor.verify_first_batch(scan.unhashed)
+        scan.unhashed = [add for add in scan.unhashed if add.id not in results]
+        unheld_ids = [segment_id for segment_id, is_intact in results.items() if not is_intact]
+        scan.last_copy_count += len(self._catalog.look_up(unheld_ids).adds)

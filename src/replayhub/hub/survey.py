@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from replayhub.catalog.records import Add
 from replayhub.concurrency import gather_all
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replica_index import LOST, UNAVAILABLE, Replica, ReplicaState
@@ -27,6 +28,8 @@ SURVEY_BATCH_SIZE = 512
 FAILED_ATTEMPT_COUNT = 2  # One failure is often a busy source, and no reason to copy to another hub.
 SURVEY_TIMEOUT_SECONDS = 5.0
 VOUCH_TIMEOUT_SECONDS = 30.0
+HASH_BATCH_BYTES = 256 * 10**6
+MIN_HASH_COST_BYTES = 10**6  # What a smaller file counts towards a batch, because of its seek.
 
 
 class Survey:
@@ -44,6 +47,14 @@ class Survey:
 
     def count_replicas(self, segment_id: str) -> int:
         return len(self.holders[segment_id]) + len(self.retiring[segment_id])
+
+    def count_ready_holders(self, segment_id: str, excluded_name: str | None) -> int:
+        """A hub that is not ready serves no site, and its rows may describe an old state of its disk."""
+        return sum(
+            hub.is_ready and name in self.holders[segment_id]
+            for name, hub in self.states.items()
+            if name != excluded_name
+        )
 
     def has_source(self, segment_id: str) -> bool:
         return bool(self.count_replicas(segment_id) or self._caching[segment_id])
@@ -108,7 +119,31 @@ class Surveyor:
         # R12: the vouch of a hub that has restarted since it was asked may describe a disk that it no longer has.
         current = [responses.get(link.name) for link, session in sessions.items() if link.session == session]
         vouches = [holdings for holdings in current if holdings and holdings.nonce == nonce]
-        return _group_by_segment(segment_ids, vouches, lambda answer: answer.held_ids)
+        return _group_by_segment(segment_ids, vouches, lambda answer: answer.held_ids if answer.hub.is_ready else [])
+
+    async def verify_first_batch(self, adds: Iterable[Add]) -> dict[str, bool]:
+        """Return, for as many of `adds` as fill HASH_BATCH_BYTES, whether a ready hub has hashed an intact replica."""
+        results: dict[str, bool] = {}
+        batch_bytes = 0
+        for add in adds:
+            results[add.id] = False
+            batch_bytes += max(add.size, MIN_HASH_COST_BYTES)
+            if batch_bytes >= HASH_BATCH_BYTES:
+                break
+        for _ in range(2):  # One round can miss a copy that is moving.
+            if segment_ids := [segment_id for segment_id, is_intact in results.items() if not is_intact]:
+                request = VouchForReplicas(segment_ids, 0, should_hash_retiring=True)
+                responses = await call_each(self._node.links.list_reachable(), request, VOUCH_TIMEOUT_SECONDS)
+                for answer in [*responses.values(), await self._hash_holdings(request)]:
+                    if answer.hub.is_ready:
+                        results.update(dict.fromkeys(results.keys() & (answer.held_ids + answer.retiring_ids), True))
+        return results
+
+    async def _hash_holdings(self, request: VouchForReplicas) -> Holdings:
+        candidate_ids = self._describe_holdings(request.ids).retiring_ids if request.should_hash_retiring else []
+        retiring_ids = [item for item in candidate_ids if await self._replicas.verify_replica(item, from_disk=True)]
+        held_ids = await self._replicas.vouch_for_replicas(request.ids)
+        return Holdings(self._get_state(), held_ids, request.nonce, retiring_ids)
 
     async def handle_survey(self, _principal: Principal, request: SurveyReplicas) -> Holdings:
         holdings = self._describe_holdings(request.ids)
@@ -124,7 +159,7 @@ class Surveyor:
         # The requester is about to evict, so this hub must not go on counting it as a partner.
         replicas = self._index.get_replicas(request.ids)
         await self._index.schedule_checks(item.id for item in replicas if item.partner == principal.name or item.due)
-        return Holdings(self._get_state(), await self._replicas.vouch_for_replicas(request.ids), request.nonce)
+        return await self._hash_holdings(request)
 
     async def handle_acquire(self, _principal: Principal, request: AcquireReplicas) -> Empty:
         if self._replicas.is_active:
@@ -156,8 +191,8 @@ class Surveyor:
         faulty_ids = [segment.id for segment in page.segments]
         for should_recheck in (False, request.excluded_hub is None):  # One survey can miss a copy that is moving.
             if faulty_ids:
-                holders = (await self.survey_hubs(faulty_ids, should_recheck=should_recheck)).holders
-                counts = {segment_id: len(names - {request.excluded_hub}) for segment_id, names in holders.items()}
+                survey = await self.survey_hubs(faulty_ids, should_recheck=should_recheck)
+                counts = {item: survey.count_ready_holders(item, request.excluded_hub) for item in faulty_ids}
                 deficient_ids = [segment_id for segment_id, count in counts.items() if count < request.required_count]
                 faulty_ids = list(self._node.catalog.look_up(deficient_ids).adds)
         await self._index.schedule_checks(faulty_ids)

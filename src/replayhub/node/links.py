@@ -26,6 +26,7 @@ class CompletedSync(NamedTuple):
 
     exchange_number: int
     pending_heads: Heads
+    is_hub_ready: bool
 
 
 class HubLink:
@@ -63,6 +64,11 @@ class HubLink:
         """Return the latest completed sync, if it started after `exchange_count` was read from this link."""
         completed = self.completed_sync
         return completed if completed and completed.exchange_number > exchange_count else None
+
+    def has_ready_sync_after(self, exchange_count: int) -> bool:
+        """Only a sync with a ready hub proves that it has no further records: any other may have lost some (R12)."""
+        completed = self.get_sync_after(exchange_count)
+        return completed is not None and completed.is_hub_ready
 
     def observe_state(self, state: HubState) -> None:
         if self.state is None or self.state.disk.incarnation != state.disk.incarnation:

@@ -16,8 +16,8 @@ class Holdings(msgspec.Struct):
     hub: HubState
     held_ids: list[str]
     nonce: int | None = None
-    # The remaining fields answer a survey only.
     retiring_ids: list[str] = []  # Replicas that do not count, because the hub is leaving or evicting them.
+    # The remaining fields answer a survey only.
     cached_ids: list[str] = []
     failed_ids: list[str] = []  # Replicas that the hub has repeatedly failed to obtain.
     spare_bytes: int = 2**63 - 1
@@ -36,6 +36,7 @@ class VouchForReplicas(Request[Holdings]):
 
     ids: SegmentIds
     nonce: Count
+    should_hash_retiring: bool = False  # Also asks for the `retiring_ids` whose hash is correct.
 
 
 class AcquireReplicas(Request[Empty]):
