@@ -7,13 +7,15 @@ from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator, Ma
 import msgspec
 
 from replayhub.catalog.settings import HubMember
+from replayhub.catalog.view import CatalogDamagedError
 from replayhub.concurrency import KeyedLock, get_time
 from replayhub.errors import InvalidRequestError, ReplayHubError, StorageFullError, UnavailableError
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
-from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
+from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES, DownloadDestination
 from replayhub.segment.header import SegmentHeader, validate_size
 from replayhub.store import small_segments
+from replayhub.store.chunks import create_chunk_reader
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.messages.base import Upload
@@ -102,10 +104,18 @@ class ReplicaStore:
         repairs damage.
         """
         await incoming.receive(chunks)
-        async with self._locks.hold(upload.id):
+        await self._publish_replica(incoming, upload)
+
+    async def _publish_replica(self, incoming: IncomingSegment, upload: Upload) -> None:
+        # If the rename fails, the row must not make an older, unusable file of that name count as a copy.
+        async with self._node.verify_on_disk_error(upload.id), self._locks.hold(upload.id):
             self._node.catalog.check_not_pruned(upload.id)  # R8
             self._check_active()  # R13
-            await incoming.publish_durably(self.index.insert_held([upload]))
+            if self.index.get_state(upload.id) == ReplicaState.MISSING:
+                await incoming.publish_durably()  # The row has the metadata, and keeps its count of failed attempts.
+                await self.index.insert_held([upload])
+            else:
+                await incoming.publish_durably(self.index.insert_held([upload]))
             self._finish_storing([upload.id])
 
     async def store_small_replicas(self, contents: Mapping[Replica, bytes]) -> list[str]:
@@ -148,21 +158,53 @@ class ReplicaStore:
         return True
 
     async def acquire_replica(self, replica: Upload) -> None:
-        """Obtain and store a replica, from its file if that is readable again, the cache or a peer.
-
-        A cached file is copied, not renamed: if its writeback has ever failed, a later fsync would still succeed.
-        """
+        """Obtain and store a replica, from its file if that is readable again, the cache or a peer."""
+        if await self._revalidate_file(replica):
+            return
         self._check_space(replica.size)
-        skip_durable = not await self._files.is_usable(replica.id)
-        try:
-            async with self._node.open_segment_file(replica.id, may_fetch=True, skip_durable=skip_durable) as source:
-                upload = msgspec.structs.replace(replica, size=source.size)
-                async with self.create_incoming(upload) as incoming:
-                    await self.store_replica(incoming, upload, source.read_chunks(0, source.size))
-        except InvalidRequestError:
-            await self.verify_replica(replica.id)
-            await self._node.cache.verify_entry(replica.id)
-            raise
+        destination = DownloadDestination(
+            lambda size: self.create_incoming(msgspec.structs.replace(replica, size=size)),
+            lambda incoming: self._publish_replica(incoming, msgspec.structs.replace(replica, size=incoming.size)),
+        )
+        await self._node.fetcher.wait_for_download(replica.id)
+        if not await self._copy_cached_file(replica.id, destination):
+            await self._node.fetcher.download_segment(replica.id, replica.size, destination)
+
+    async def _revalidate_file(self, replica: Upload) -> bool:
+        """Count the file of a missing replica again if it is intact. A full or leaving hub can do this too."""
+        async with self._locks.hold(replica.id):
+            if self.index.get_state(replica.id) != ReplicaState.MISSING or self._files.is_absent(replica.id):
+                return False
+            # This raises for an unusable directory, in which a download could not be stored either.
+            await self._files.run_blocking(lambda: self._volume.sync_names([replica.id]))
+            try:
+                await self._files.run_blocking(lambda: self._volume.sync_file(replica.id))
+                header = await self._files.verify_file(replica.id, from_disk=True)
+            except DiskError:
+                return False
+            if header:  # P2: the file and its name are synced, and the bytes that were hashed came from the disk.
+                self._node.catalog.check_not_pruned(replica.id)  # R8
+                await self.index.insert_held([msgspec.structs.replace(replica, size=header.size)])
+                self._finish_storing([replica.id])
+            return header is not None
+
+    async def _copy_cached_file(self, segment_id: str, destination: DownloadDestination) -> bool:
+        """A cached file is copied, not renamed: if its writeback has ever failed, a later fsync would still succeed."""
+        cache = self._node.cache
+        with cache.pin(segment_id):  # It may be the last copy, and its eviction frees no space while it is open.
+            try:
+                if segment_id not in cache or not (file := cache.files.volume.open_file(segment_id)):
+                    cache.discard([segment_id])
+                    return False
+                with contextlib.closing(file):
+                    async with destination.create_incoming(file.size) as incoming:
+                        await incoming.receive(create_chunk_reader(file, cache.files.run_blocking)(0, file.size))  # R7
+                        await destination.publish(incoming)
+            except (InvalidRequestError, UnavailableError) as error:
+                logger.info("Cannot store the cached copy of %s as a replica: %s", segment_id, error)
+                await cache.verify_entry(segment_id)
+                return False
+        return True
 
     async def adopt_files(self, shard: str) -> bool:
         """Give rows to files that have none, and return whether a row of `shard` has no file.
@@ -199,9 +241,9 @@ class ReplicaStore:
 
     async def vouch_for_replicas(self, segment_ids: Iterable[str]) -> list[str]:
         verified_ids = [item for item in self.list_held(segment_ids) if await self.verify_replica(item, from_disk=True)]
-        await self._files.run_blocking(lambda: self._volume.sync_names(verified_ids))
+        errors = await self._files.sync_each_name(verified_ids)
         # R6: a marked replica is never vouched for, so two hubs that evict concurrently cannot count each other.
-        return self.list_held(verified_ids)
+        return self.list_held(segment_id for segment_id in verified_ids if segment_id not in errors)
 
     async def verify_replica(self, segment_id: str, *, from_disk: bool = False) -> SegmentHeader | None:
         """Hash a replica, and return its header if it is good. Otherwise schedule its repair."""
@@ -214,7 +256,7 @@ class ReplicaStore:
                 # A crash during an upload or an eviction also leaves a row without a file. Neither counted as a copy.
                 logger.warning("The replica of %s is missing or damaged, and will be fetched again.", segment_id)
                 await self._files.run_blocking(lambda: self._volume.quarantine_file(segment_id))
-            except DiskError as error:
+            except (DiskError, StorageFullError) as error:
                 # R5: this may be the last good copy. It stops counting, but stays until a verified file replaces it.
                 logger.warning("The replica of %s is unreadable, and will be fetched again. %s", segment_id, error)
             if self.index.get_state(segment_id) != ReplicaState.MISSING:  # Otherwise it keeps its back-off.
@@ -237,9 +279,14 @@ class ReplicaStore:
             # R6: this copy has counted for nothing since the mark, and two unmarked copies were verified after it.
             # Either of those can go only after two further vouches, none of which can be this hub's.
             still_marked = [segment_id for segment_id in segment_ids if self._eviction_marks.get(segment_id) == nonce]
+            moved_ids = []
             for segment_id in still_marked:
-                await self._node.cache.move_in(segment_id, self._volume)
-            await self.index.delete_rows(still_marked)
+                try:
+                    await self._node.cache.move_in(segment_id, self._volume)
+                    moved_ids.append(segment_id)
+                except UnavailableError as error:
+                    logger.warning("Cannot evict the surplus replica of %s. %s", segment_id, error)
+            await self.index.delete_rows(moved_ids)
         await self._node.cache.reclaim_space(0)
 
     async def abandon_missing(self, segment_ids: list[str]) -> None:
@@ -250,22 +297,39 @@ class ReplicaStore:
 
     async def exclude_pruned(self, replicas: list[Replica]) -> list[Replica]:
         """Return the `replicas` that are not pruned, and queue the deletion of the others."""
+        replicas = await self._defer_damaged_records(replicas)
         prunes = self._node.catalog.look_up(replica.id for replica in replicas).prunes
         await self.index.set_state(prunes, ReplicaState.PRUNED)
         return [replica for replica in replicas if replica.id not in prunes]
 
+    async def _defer_damaged_records(self, due: list[Replica]) -> list[Replica]:
+        """Return the `due` replicas whose catalog rows are intact. The others are retried later, and block none."""
+
+        def can_look_up(replicas: list[Replica]) -> bool:
+            try:
+                self._node.catalog.look_up(replica.id for replica in replicas)
+            except CatalogDamagedError:
+                return False
+            return True
+
+        if not self._node.catalog.damaged_positions or can_look_up(due):
+            return due
+        damaged = {replica.id: replica for replica in due if not can_look_up([replica])}
+        await self.index.record_attempts(settled=[], unsettled=damaged.values())
+        return [replica for replica in due if replica.id not in damaged]
+
     async def delete_pruned(self) -> None:
         """Wait for pruned replicas, and delete one batch of them."""
         due = await self.index.wait_for_due(ReplicaState.PRUNED, DELETION_BATCH_SIZE)
+        due = await self._defer_damaged_records(due)
         due_ids = [replica.id for replica in due]
         async with self._locks.hold(*due_ids):
             # R5: the row only queues the work. A checksummed prune record in effect is what allows the deletion, and
             # a prune is never undone.
             pruned_ids = list(self._node.catalog.look_up(due_ids).prunes)
             errors = await self._files.delete_each(pruned_ids)
-            deleted_ids = [segment_id for segment_id in pruned_ids if segment_id not in errors]
-            await self._files.run_blocking(lambda: self._volume.sync_names(deleted_ids))
-            await self.index.delete_rows(deleted_ids)
+            errors |= await self._files.sync_each_name(item for item in pruned_ids if item not in errors)
+            await self.index.delete_rows(segment_id for segment_id in pruned_ids if segment_id not in errors)
             if errors:
                 logger.warning("Cannot delete the pruned replica of %s. %s", *next(iter(errors.items())))
                 await self.index.record_attempts(settled=[], unsettled=[item for item in due if item.id in errors])

@@ -79,7 +79,7 @@ class Restorer:
             if len(survey.holders[replica.id]) >= COPY_COUNT or replica.id not in listed:
                 return True
             # R13: a leaving hub without a file has nothing to hand over. The homes' census keeps track of the segment.
-            return not self._replicas.is_active and not self._replicas.has_file(replica)
+            return not self._replicas.is_active and self._node.durable_files.is_absent(replica.id)
 
         retried = [item._replace(partner=_classify_failure(item, survey)) for item in failed if not is_obsolete(item)]
         known_lost_ids = {replica.id for replica in failed if replica.partner == LOST}

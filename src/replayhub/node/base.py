@@ -171,14 +171,14 @@ class Node(abc.ABC):
 
     @contextlib.asynccontextmanager
     async def open_segment_file(
-        self, segment_id: str, *, may_fetch: bool, may_relay: bool = False, skip_durable: bool = False
+        self, segment_id: str, *, may_fetch: bool, may_relay: bool = False
     ) -> AsyncIterator[SegmentSource]:
         """Open the durable or the cached file of a segment. With `may_fetch`, download it first if there is none.
 
         With `may_relay` too, read it during that download. R7: the reader must verify the hash itself.
         """
         self.catalog.check_not_pruned(segment_id)
-        file = None if skip_durable else self.durable_files.volume.open_file(segment_id)
+        file = self.durable_files.volume.open_file(segment_id)
         if file is None:
             with self.cache.pin(segment_id):
                 if may_relay and (incoming := await self.fetcher.join_download(segment_id)):

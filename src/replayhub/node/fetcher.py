@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -41,11 +42,18 @@ class _SuspendedError(Exception):
     """A download closed its connection to free the link."""
 
 
+@dataclass(frozen=True)
+class DownloadDestination:
+    create_incoming: Callable[[int], contextlib.AbstractAsyncContextManager[IncomingSegment]]  # Takes the size.
+    publish: Callable[[IncomingSegment], Awaitable[None]]
+
+
 @dataclass
 class _PartialDownload:
     """The bytes received so far. Every hub has the same bytes for an ID, so any hub can supply the remainder."""
 
     id: str
+    destination: DownloadDestination
     suspension_conditions: list[Callable[[], bool]] = field(default_factory=list)  # One for each caller.
     incoming: IncomingSegment | None = None
     senders: dict[HubLink, None] = field(default_factory=dict)
@@ -104,11 +112,25 @@ class SegmentFetcher:
             raise error
         return partial.incoming
 
+    async def wait_for_download(self, segment_id: str) -> None:
+        """Wait for the end of a download into the cache, if one is running."""
+        if download := self._downloads.get(segment_id):
+            await asyncio.wait([download[1]])
+
+    async def download_segment(self, segment_id: str, size: int, destination: DownloadDestination) -> None:
+        """Download a segment to `destination`. The transfer is not shared, and needs no space in the cache."""
+        partial = _PartialDownload(segment_id, destination, [lambda: False])
+        try:
+            await self._try_sources(partial, size)
+        finally:
+            await partial.reset()
+
     def _start_download(
         self, segment_id: str, should_suspend: Callable[[], bool] = lambda: False
     ) -> tuple[_PartialDownload, "asyncio.Task[ReplayHubError | None]"]:
         if segment_id not in self._downloads:
-            partial = _PartialDownload(segment_id)
+            create_incoming = functools.partial(self._cache.create_incoming, segment_id)
+            partial = _PartialDownload(segment_id, DownloadDestination(create_incoming, self._cache.insert))
             task = self._start_task(self._fill_cache(partial))
             task.add_done_callback(lambda _task: self._changed.notify())
             self._downloads[segment_id] = partial, task
@@ -180,8 +202,7 @@ class SegmentFetcher:
             partial.senders[link] = None
             try:
                 if partial.incoming is None:
-                    await self._cache.reclaim_space(download.size)
-                    creation = self._cache.files.create_incoming(partial.id, download.size)
+                    creation = partial.destination.create_incoming(download.size)
                     partial.incoming = await partial.resources.enter_async_context(creation)
                     self._changed.notify()
                     await self._cache.reclaim_space(0)  # Concurrent downloads may have counted on the same space.
@@ -196,7 +217,7 @@ class SegmentFetcher:
                 self._start_task(call_each(partial.senders, ReportCorruption(partial.id)))
                 await partial.reset()
                 raise UnavailableError(f"Hub {names} sent damaged bytes for segment {partial.id}.") from error
-        await self._cache.insert(partial.incoming)
+        await partial.destination.publish(partial.incoming)
 
     async def _meter_chunks(
         self, chunks: AsyncIterator[Chunk], deadline: ProgressDeadline

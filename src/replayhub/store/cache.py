@@ -10,7 +10,7 @@ import contextlib
 import itertools
 import logging
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from replayhub.concurrency import KeyedLock, Signal, get_time
@@ -114,6 +114,12 @@ class SegmentCache:
             self._pin_counts[segment_id] -= 1
             if not self._pin_counts[segment_id]:
                 del self._pin_counts[segment_id]
+
+    @contextlib.asynccontextmanager
+    async def create_incoming(self, segment_id: str, size: int) -> AsyncIterator[IncomingSegment]:
+        await self.reclaim_space(size)
+        async with self.files.create_incoming(segment_id, size) as incoming:
+            yield incoming
 
     async def insert(self, incoming: IncomingSegment) -> None:
         async with self._locks.hold(incoming.id):

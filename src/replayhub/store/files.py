@@ -81,13 +81,6 @@ class SegmentFiles:
         finally:
             file.close()
 
-    async def is_usable(self, segment_id: str, *, from_disk: bool = False) -> bool:
-        """Return whether the file can be read now, and has the right hash."""
-        try:
-            return await self.verify_file(segment_id, from_disk=from_disk) is not None
-        except DiskError:
-            return False
-
     def get_size(self, segment_id: str) -> int | None:
         """Return the size of a file, or None if it is missing. Raise DiskError if it cannot be opened."""
         if file := self.volume.open_file(segment_id):

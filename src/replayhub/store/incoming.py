@@ -145,15 +145,15 @@ class IncomingSegment:
         """Make the verified file visible. It may not survive a power loss."""
         await self._run_blocking(lambda: self._file.publish(self.id))
 
-    async def publish_durably(self, metadata_write: Awaitable[None]) -> None:
+    async def publish_durably(self, *metadata_writes: Awaitable[None]) -> None:
         """Make the verified file visible and durable.
 
-        `metadata_write` commits while the file syncs and before it is named, so a named file always has its metadata.
+        `metadata_writes` commit while the file syncs and before it is named, so a named file always has its metadata.
         """
 
         def publish_and_sync() -> None:
             self._file.publish(self.id)
             self._volume.sync_names([self.id])
 
-        await gather_all(self._run_blocking(self._file.sync), metadata_write)
+        await gather_all(self._run_blocking(self._file.sync), *metadata_writes)
         await self._run_blocking(publish_and_sync)
