@@ -9,7 +9,7 @@ from replayhub.hub.replica_index import LOST, UNAVAILABLE, Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
-from replayhub.transport.messages.admin import CheckPage, CountCopies
+from replayhub.transport.messages.admin import CheckPage, CountCopies, VerifyCopies
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Empty
 from replayhub.transport.messages.replication import (
     AcquireReplicas,
@@ -185,6 +185,11 @@ class Surveyor:
             replica.id for replica in self._index.get_replicas(request.ids) if replica.due
         )
         return Empty()
+
+    async def handle_verify_copies(self, _principal: Principal, request: VerifyCopies) -> dict[str, bool]:
+        adds = self._node.catalog.look_up(request.ids).adds
+        unlisted = {segment_id: False for segment_id in request.ids if segment_id not in adds}
+        return unlisted | await self.verify_first_batch(next(iter(item.values())) for item in adds.values())
 
     async def handle_count_copies(self, _principal: Principal, request: CountCopies) -> CheckPage:
         page = self._node.list_segments(ListSegments(page_token=request.page_token))

@@ -20,6 +20,10 @@ class LookUpSegments(Request[SegmentLookup]):
     ids: SegmentIds
 
 
+class CatchUpCatalog(Request[list[str]]):
+    """Makes the hub fetch every record that is in effect anywhere. Returns the hubs that it lacks for that, if any."""
+
+
 class PruneSegments(Request[Dot | None]):
     """Prunes `ids`, listed or not. Once that is in effect, returns the last new dot; None if all were pruned before."""
 
@@ -83,6 +87,12 @@ class ScrubReplicas(Request[CheckPage]):
     """Hashes one page of this hub's replicas. Faults are missing or damaged files, whose repair is scheduled."""
 
     page_token: str | None = None
+
+
+class VerifyCopies(Request[dict[str, bool]]):
+    """Asks whether a ready hub has an intact replica of each of `ids`. The response covers at least one of them."""
+
+    ids: SegmentIds
 
 
 class CountCopies(Request[CheckPage]):
