@@ -103,12 +103,14 @@ def remove_hub(
     if abandon_last_copies and not is_dead:
         raise click.UsageError("--abandon-last-copies needs --dead. A drain abandons nothing.")
     client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
-    if not membership.is_removed(client, name):
-        request = RemoveHub(name, is_dead, reason, allow_shrink, abandon_last_copies)
+    request = RemoveHub(name, is_dead, reason, allow_shrink, abandon_last_copies)
+    is_member = not membership.is_removed(client, name)
+    if is_member:
         membership.check_removal(client, request)
         if not is_confirmed:
             action = f"Remove {name} and abandon its replicas" if is_dead else f"Drain and remove {name}"
             require_confirmation(f"{action}? It can never rejoin under this name.")
+    if is_member or allow_shrink:  # The removal may have been made without --allow-shrink.
         with Progress() as progress:
             membership.remove_hub(client, request, timeout_seconds, progress.show_message)
     membership.update_admin_kit(client, kit_path)
@@ -139,7 +141,7 @@ def import_segments(directory: Path, kit_path: Path, timeout_seconds: float, as_
     """Bring back segments from a removed hub's directory.
 
     Uploads the saved segments that no running hub holds, except pruned ones. Changes nothing in DIRECTORY, and is safe
-    to run again. Exits with 1 if one could not be imported.
+    to run again. Exits with 1 if one could not be imported, or if the network lists one that DIRECTORY has pruned.
     """
     from replayhub.client.network import NetworkClient
     from replayhub.deployment import disk_import
