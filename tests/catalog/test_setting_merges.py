@@ -74,7 +74,7 @@ def test_copy_without_succession_does_not_outlast_its_token(has_hashes):
     check_every_order([first, replace(first, succession=None), second], "second")
 
 
-@pytest.mark.parametrize("releases", itertools.product(["epoch", "times", "hashes"], repeat=3))
+@pytest.mark.parametrize("releases", list(itertools.product(["epoch", "times", "hashes"], repeat=3)))
 def test_hubs_of_any_release_may_take_turns_to_replace_the_token(releases):
     records = [ROOT]
     for index, release in enumerate(releases):
