@@ -10,7 +10,7 @@ from replayhub.errors import ConfigurationError
 from replayhub.store.marker import Marker
 from replayhub.store.reserve import ReserveFile
 
-_WATCHED_NAMES = ("catalog.db", "catalog.db-wal", "segments/tmp", "cache/tmp")
+_WATCHED_NAMES = ("catalog.db", "catalog.db-wal", "segments/tmp/", "cache/tmp/")
 
 
 def initialize_data_directory(path: Path, *, needs_recovery: bool = False) -> None:
@@ -55,8 +55,8 @@ class DataDirectory:
 
     def _get_inode(self, name: str) -> int | None:
         try:
-            return (self.path / name).stat().st_ino
-        except FileNotFoundError:
+            return os.stat(f"{self.path}/{name}").st_ino  # noqa: PTH116 - Path drops a trailing slash.
+        except (FileNotFoundError, NotADirectoryError):  # A file can get the inode number of a deleted directory.
             return None
 
     def check_locked(self) -> None:
