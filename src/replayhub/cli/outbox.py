@@ -2,16 +2,17 @@
 
 import time
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import click
 
 from replayhub.cli import options
 from replayhub.cli.output import Progress, format_json, format_table, print_result, require_confirmation
-from replayhub.client.connection import NodeConnection
+from replayhub.client.connection import Deadline, NodeConnection
 from replayhub.client.listing import iterate_pages
 from replayhub.client.selectors import check_names, iterate_site_names
-from replayhub.errors import NotFoundError
+from replayhub.errors import NotFoundError, UnavailableError, UnreachableError
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.safety import (
     AcknowledgeLosses,
@@ -132,10 +133,13 @@ def discard_entries(
     if selected_ids and not is_confirmed:
         require_confirmation(f"Discard {format_count(len(selected_ids), 'segment')}? This cannot be undone.")
     result = DiscardResult([], [])
+    starts = range(0, len(selected_ids), DISCARD_BATCH_SIZE)
+    requests = [DiscardOutbox(selected_ids[start : start + DISCARD_BATCH_SIZE]) for start in starts]
     try:
         with Progress() as progress:
-            for start in range(0, len(selected_ids), DISCARD_BATCH_SIZE):
-                batch = connection.call(DiscardOutbox(selected_ids[start : start + DISCARD_BATCH_SIZE]))
+            while requests:
+                deadline = Deadline(timeout_seconds)
+                batch = connection.retry(partial(_send_next_request, connection, requests, deadline), deadline)
                 result.discarded_ids += batch.discarded_ids
                 result.needs_prune_ids += batch.needs_prune_ids
                 progress.show_message(f"Discarded {len(result.discarded_ids):,} of {len(selected_ids):,}")
@@ -143,6 +147,22 @@ def discard_entries(
         print_result(result, _describe_result(result), as_json=as_json)
     if result.needs_prune_ids:
         raise SystemExit(1)
+
+
+def _send_next_request(connection: NodeConnection, requests: list[DiscardOutbox], deadline: Deadline) -> DiscardResult:
+    """Remove the first request that the site accepts. A recovering site gets them all, and holds what it refuses."""
+    refusals = []
+    for request in requests:
+        try:
+            result = connection.call_once(request, deadline)
+        except UnreachableError:
+            raise
+        except UnavailableError as error:
+            refusals.append(error)
+        else:
+            requests.remove(request)
+            return result
+    raise refusals[0]
 
 
 def _describe_result(result: DiscardResult) -> str:

@@ -65,11 +65,11 @@ class NodeConnection:
 
     def call(self, request: Request[R], deadline: Deadline | None = None) -> R:
         deadline = deadline or Deadline(self.timeout_seconds)
+        return self.retry(lambda: self.call_once(request, deadline), deadline)
+
+    def call_once(self, request: Request[R], deadline: Deadline) -> R:
         response_seconds = getattr(request, "wait_seconds", 0.0) + MAX_RETRY_SECONDS * 2
-        return self.retry(
-            lambda: self.channel.call(request, clamp_socket_timeout(deadline.remaining_seconds, response_seconds)),
-            deadline,
-        )
+        return self.channel.call(request, clamp_socket_timeout(deadline.remaining_seconds, response_seconds))
 
     def retry(self, attempt: Callable[[], T], deadline: Deadline | None = None) -> T:
         """Repeat an idempotent `attempt` while the node is unavailable. At the deadline, raise its last error."""

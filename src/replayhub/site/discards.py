@@ -1,17 +1,21 @@
 """Deletes unsaved segments on request, and keeps a restored backup from uploading them."""
 
+import asyncio
 from collections import Counter
 
 from replayhub.catalog.database import Transaction
+from replayhub.errors import UnavailableError
+from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
 from replayhub.node.placement import COPY_COUNT
 from replayhub.site.egress import Egress
 from replayhub.site.outbox import Outbox
+from replayhub.site.publication_records import ID_PREFIX_LENGTH
 from replayhub.site.reporter import DISCARDS_KEY, Reporter
 from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard
 from replayhub.transport.messages.safety import DiscardResult
 
-ID_PREFIX_LENGTH = 16
+CHECK_INTERVAL_SECONDS = 5.0
 
 
 class Discarder:
@@ -20,20 +24,56 @@ class Discarder:
         self._outbox = outbox
         self._egress = egress
         self._reporter = reporter
+        self._records = outbox.records
+        self._lock = asyncio.Lock()
+        self._has_applied_stored = False
 
     async def discard_segments(self, segment_ids: list[str]) -> DiscardResult:
-        outbox, nonce = self._outbox, self._node.environment.create_nonce()
-        queued_ids = sorted({key for key in segment_ids if key in outbox.entries or key in outbox.lost_entries})
-        await self._record_discards([Discard(segment_id[:ID_PREFIX_LENGTH], nonce) for segment_id in queued_ids])
-        discarded_ids = await self._egress.discard_entries(queued_ids)
+        segment_ids = sorted(set(segment_ids))
+        async with self._lock:
+            async with self._outbox.lock_publications(segment_ids) as publications:
+                ids_by_discard = {item.create_discard(): item.segment_id for item in publications}
+                await self._record_discards(list(ids_by_discard))
+                await self._records.store_discards(list(ids_by_discard))
+            discarded_ids = await self._egress.discard_entries(segment_ids)
         reports = await self._reporter.sync_reports() if discarded_ids else []
-        counts = Counter(item.id_prefix for report in reports for item in set(report.discards) if item.nonce == nonce)
+        counts = Counter(item for report in reports for item in set(report.discards))
         # A backup may hold these entries. A restored site reads the reports of all hubs but one before it uploads
         # (R16), so it repeats a discard that two hubs store. Any other discard is final only after a prune.
-        mirrored_ids = {item for item in discarded_ids if counts[item[:ID_PREFIX_LENGTH]] >= COPY_COUNT}
+        mirrored_ids = set(discarded_ids) - {key for item, key in ids_by_discard.items() if counts[item] < COPY_COUNT}
         recalled_ids = mirrored_ids - self._egress.find_exposed(discarded_ids)
         pruned_ids = self._node.catalog.look_up(segment_ids).prunes.keys()
-        return DiscardResult(discarded_ids, sorted(set(segment_ids) - recalled_ids - pruned_ids))
+        # Earlier releases queued repair copies of any site's segments. To prune those would destroy others' data.
+        published_ids = {item.segment_id for item in publications if item.agent != REPAIR_AGENT}
+        repair_ids = set(ids_by_discard.values()) - published_ids
+        return DiscardResult(discarded_ids, sorted(set(segment_ids) - recalled_ids - pruned_ids - repair_ids))
+
+    async def block_segments(self, segment_ids: list[str]) -> None:
+        """Keep the segments of a refused discard from being uploaded, by a discard that names no publication."""
+        outbox, nonce = self._outbox, self._node.environment.create_nonce()
+        queued_ids = [key for key in segment_ids if key in outbox.entries and not outbox.is_blocked(key)]
+        await self._records.store_discards([Discard(key[:ID_PREFIX_LENGTH], nonce) for key in queued_ids])
+
+    async def reconcile_outbox(self) -> None:
+        """Apply the stored discards to the files of this start, and unblock segments that need no decision."""
+        async with self._lock:
+            if not self._has_applied_stored:
+                await self._egress.discard_entries(self._find_affected([]))
+                self._has_applied_stored = True
+            await self._outbox.store_loaded_entries()
+            # A listed segment has left the site already, and the uploader deletes a pruned one without sending it.
+            lookup = self._node.catalog.look_up(list(filter(self._outbox.is_blocked, self._outbox.entries)))
+            for publication in self._outbox.list_publications([*lookup.adds, *lookup.prunes]):
+                publication.earlier_nonces = self._records.get_discard_nonces(publication.segment_id)
+                self._outbox.changed.notify()
+
+    def _find_affected(self, new_discards: list[Discard]) -> list[str]:
+        """Return the queued and lost segments that have a known discard, or one in `new_discards`."""
+        prefixes = {discard.id_prefix for discard in new_discards}
+        segment_ids = [*self._outbox.entries, *self._outbox.lost_entries]
+        return [
+            key for key in segment_ids if key[:ID_PREFIX_LENGTH] in prefixes or self._records.get_discard_nonces(key)
+        ]
 
     def list_discards(self) -> list[Discard]:
         return self._node.database.get_value(DISCARDS_KEY, list[Discard]) or []
@@ -43,15 +83,35 @@ class Discarder:
 
         `untrusted` was sent with a withdrawn credential. All of it is applied, but it may fill only half of the list.
         """
-        # This disk has no record of these discards, so the site's user requested them after its publications.
-        prefixes = {discard.id_prefix for discard in {*reported, *untrusted}.difference(self.list_discards())}
-        queued_ids = [segment_id for segment_id in self._outbox.entries if segment_id[:ID_PREFIX_LENGTH] in prefixes]
-        await self._egress.discard_entries(queued_ids)
-        await self._record_discards(reported, are_reported=True)
-        applied_prefixes = {segment_id[:ID_PREFIX_LENGTH] for segment_id in queued_ids}
         untrusted = [discard for discard in untrusted if len(discard.id_prefix) == ID_PREFIX_LENGTH]
-        untrusted.sort(key=lambda discard: discard.id_prefix not in applied_prefixes)
-        await self._record_discards(untrusted, are_untrusted=True)
+        async with self._lock:
+            local_discards = self._records.list_discards()
+            try:
+                await self._outbox.store_loaded_entries()
+            except UnavailableError:  # Uploads free a full disk, so only an order that must be recorded delays them.
+                if self._find_affected(reported + untrusted):
+                    raise
+            affected_ids = await self._adopt_discards(reported + untrusted)
+            await self._egress.discard_entries(affected_ids)
+            await self._record_discards(reported, are_reported=True)
+            applied_prefixes = {segment_id[:ID_PREFIX_LENGTH] for segment_id in affected_ids}
+            untrusted.sort(key=lambda discard: discard.id_prefix not in applied_prefixes)
+            await self._record_discards(local_discards + untrusted, are_untrusted=True)
+
+    async def _adopt_discards(self, discards: list[Discard]) -> list[str]:
+        """Apply the `discards` of hubs to the records, and return the IDs of the affected entries."""
+        records, affected_ids = self._records, self._find_affected(discards)
+        async with self._outbox.lock_publications(affected_ids) as publications:
+            known_nonces = {key: records.get_discard_nonces(key) for key in affected_ids}
+            records.add_discards(discards)
+            # A discard that this process did not know was made by an earlier one, so before its own publications.
+            publications = [item for item in publications if item.is_from_this_process]
+            for item in publications:
+                item.earlier_nonces |= records.get_discard_nonces(item.segment_id) - known_nonces[item.segment_id]
+            await records.store_publications(publications)
+            prefixes = {key[:ID_PREFIX_LENGTH] for key in affected_ids}
+            await records.store_discards([discard for discard in discards if discard.id_prefix in prefixes])
+        return affected_ids
 
     async def _record_discards(
         self, discards: list[Discard], *, are_reported: bool = False, are_untrusted: bool = False

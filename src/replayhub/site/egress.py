@@ -16,6 +16,11 @@ from replayhub.transport.messages.base import Upload
 
 logger = logging.getLogger(__name__)
 
+BLOCKED_REASON = (
+    "It is held, because a discard was requested that may be later than its publication. "
+    "Publish it again to upload it, or delete it with 'replayhub outbox discard ID'."
+)
+
 
 class Egress:
     def __init__(self, node: Node, outbox: Outbox) -> None:
@@ -46,6 +51,9 @@ class Egress:
         """Return whether this site knows the hub's schemas and, after a rebuild, all that it knew before (R16)."""
         return link.completed_sync is not None and self._node.is_ready and not self._node.catalog.has_damaged_settings
 
+    def is_held(self, segment_id: str) -> bool:
+        return segment_id in self.held_ids or self._outbox.is_blocked(segment_id)
+
     async def check_upload(self, upload: Upload, read_chunks: ChunkReader) -> None:
         """Apply the present schemas, which may have arrived after the publication."""
         try:
@@ -59,6 +67,8 @@ class Egress:
 
     def record_transmission(self, segment_id: str) -> None:
         """Call before the first byte of each attempt."""
+        if self._outbox.is_blocked(segment_id):
+            raise ConflictError(BLOCKED_REASON)
         if segment_id in self._discarded_ids and segment_id not in self._outbox.entries:
             raise ConflictError("It was discarded.")
         self._discarded_ids.discard(segment_id)
@@ -79,7 +89,7 @@ class Egress:
     async def discard_entries(self, segment_ids: list[str]) -> list[str]:
         discarded_ids = []
         for segment_id in segment_ids:
-            if await self._outbox.discard_entry(segment_id):
+            if await self._outbox.remove_discarded(segment_id):
                 # From this step on no attempt can start, and every earlier one is in `_sent_ids` or in the catalog.
                 self._discarded_ids.add(segment_id)
                 self.held_ids.discard(segment_id)

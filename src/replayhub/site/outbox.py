@@ -1,19 +1,22 @@
 """The durable queue of segments that are not saved yet, and the record of what this site's agents published."""
 
-import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from dataclasses import dataclass, field
 
 from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
-from replayhub.concurrency import KeyedLock, Signal
+from replayhub.concurrency import KeyedLock, Signal, gather_all
 from replayhub.errors import LimitExceededError, NotFoundError, OutboxFullError, StorageFullError, UnavailableError
+from replayhub.names import UNKNOWN_NAME
 from replayhub.node.base import Node
+from replayhub.site.publication_records import ID_PREFIX_LENGTH, Publication, PublicationRecords
+from replayhub.site.reporter import DISCARDS_KEY
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import QUARANTINE, SHARDS, Chunk, DiskError, FileStatus
 from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Upload, UploadResult
+from replayhub.transport.messages.replication import Discard
 from replayhub.transport.messages.safety import LOSS_REMEDY, AcknowledgeLosses
 from replayhub.transport.service import Principal
 from replayhub.units import format_count
@@ -23,7 +26,9 @@ logger = logging.getLogger(__name__)
 MAX_ENTRY_COUNT = 100_000
 FULL_WAIT_SECONDS = 1.0
 MAX_NAMED_LOSS_COUNT = 20
-UNKNOWN_AGENT = "unknown"  # For a file whose row was lost. Any agent may have published it.
+UNKNOWN_AGENT = UNKNOWN_NAME  # For a file whose record and row were lost. Any agent may have published it.
+MAX_REPEAT_COUNT = 16  # Records of one segment by one agent. A backup with only an evicted one is blocked, not deleted.
+HAS_RECORDS_KEY = "has_publication_records"
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS publications (
@@ -33,6 +38,7 @@ CREATE TABLE IF NOT EXISTS unsaved_segments (id BLOB PRIMARY KEY, size INTEGER N
 _INSERT_UNSAVED = """
 INSERT INTO unsaved_segments VALUES (unhex(?1), ?2) ON CONFLICT DO UPDATE SET size = ?2 WHERE size != ?2
 """
+_INSERT_PUBLICATION = "INSERT OR REPLACE INTO publications VALUES (unhex(?), ?, 'queued', ?)"
 _DELETE_UNSAVED = "DELETE FROM unsaved_segments WHERE id = unhex(?)"
 
 
@@ -40,12 +46,25 @@ _DELETE_UNSAVED = "DELETE FROM unsaved_segments WHERE id = unhex(?)"
 class OutboxEntry:
     upload: Upload
     time: float
-    agent_names: set[str] = field(default_factory=set)
+    publications: list[Publication] = field(default_factory=list)
     status: PublicationStatus = "queued"  # Another status means that its removal has begun.
     last_error: str | None = None
     failure_count: int = 0
     is_unreadable: bool = False
     verified_status: FileStatus | None = None  # Of its file, when this process last hashed it.
+
+    def __post_init__(self) -> None:
+        self.set_publications(self.publications or [Publication(self.upload.id, self.upload.agent, self.time)])
+
+    def set_publications(self, publications: list[Publication]) -> None:
+        """Attribute the upload to the first known publisher after the latest discard."""
+        first = min(publications, key=lambda item: (item.agent == UNKNOWN_AGENT, -len(item.earlier_nonces), item.time))
+        self.publications = publications
+        self.upload, self.time = Upload(self.upload.id, self.upload.size, first.agent), first.time
+
+    @property
+    def agent_names(self) -> set[str]:
+        return {publication.agent for publication in self.publications}
 
     @property
     def has_local_fault(self) -> bool:
@@ -59,8 +78,9 @@ class OutboxEntry:
 class Outbox:
     """The files in the durable volume are the queue. `publications` attributes them to agents and holds outcomes.
 
-    Each file also has a row in `unsaved_segments`, so either reveals the loss of the other. A segment without an intact
-    file is *lost* until it is published again, saved from elsewhere, pruned, discarded or acknowledged.
+    Each file also has a row in `unsaved_segments` and a record for each publication, and either reveals its loss. A
+    segment without an intact file is *lost* until it is published again, saved from elsewhere, pruned, discarded or
+    acknowledged. One that may precede a discard is *blocked*: it is neither uploaded nor deleted.
     """
 
     def __init__(self, node: Node, capacity_bytes: int) -> None:
@@ -75,34 +95,87 @@ class Outbox:
         self._files = node.durable_files
         self.capacity_bytes = capacity_bytes
         self._locks = KeyedLock()
+        discards = node.database.get_value(DISCARDS_KEY, list[Discard]) or []
+        self.records = PublicationRecords(self._files, discards)
+        self._incomplete_ids: list[str] = []  # Loaded entries that lack a record or a row.
         self._pruned_ids: list[str] = []
         node.catalog.prune_listeners.append(self._apply_prunes)
-        self._load_entries()
+        self._load_entries(set(discards))
 
-    def _load_entries(self) -> None:
-        volume, now = self._files.volume, self._node.environment.get_wall_time()
+    def _load_entries(self, database_discards: set[Discard]) -> None:
+        volume, recorded = self._files.volume, self.records.read_publications()
         sizes = dict(self._database.query("SELECT lower(hex(id)), size FROM unsaved_segments"))
         file_ids = {segment_id for shard in SHARDS for segment_id in volume.list_ids(shard)}
-        publications = []
-        for segment_id in sorted({*sizes, *file_ids, *volume.list_ids(QUARANTINE)}):
+        is_upgrade = not self._database.get_value(HAS_RECORDS_KEY, bool)
+        entries = []
+        for segment_id in sorted({*sizes, *file_ids, *recorded, *volume.list_ids(QUARANTINE)}):
+            rows = self._read_publication_rows(segment_id)
+            # An earlier release wrote no records. Its discards deleted both the file and the `unsaved_segments` row, so
+            # that row follows the database's discards. So does the file, if the directory was not restored.
+            if is_upgrade and (segment_id in sizes or not self._node.disk.is_recovering):
+                nonces, prefix = self.records.get_discard_nonces(segment_id), segment_id[:ID_PREFIX_LENGTH]
+                for row in rows:
+                    row.earlier_nonces = frozenset(key for key in nonces if Discard(prefix, key) in database_discards)
+            publications = recorded.get(segment_id, rows)
+            if segment_id in sizes and all(map(self.records.is_discarded, publications)):
+                # A database that is newer than the files may know of a later publication, which needs this file.
+                names = {item.file_name for item in publications}
+                publications += [row for row in rows[-1:] if row.file_name not in names]
             status = volume.get_status(segment_id)
-            size = sizes.get(segment_id, status.size if status else 0)
-            rows = self._database.query("SELECT time, agent FROM publications WHERE id = unhex(?)", segment_id)
-            publications += [(time, Upload(segment_id, size, agent)) for time, agent in rows or [(now, UNKNOWN_AGENT)]]
-        for time, upload in sorted(publications, key=lambda publication: publication[0]):
-            self._insert_entry(upload, time)
-        for segment_id in [segment_id for segment_id in self.entries if segment_id not in file_ids]:
-            self._mark_lost(segment_id)
+            upload = Upload(segment_id, sizes.get(segment_id, status.size if status else 0), UNKNOWN_AGENT)
+            entry = OutboxEntry(upload, self._node.environment.get_wall_time(), publications)
+            entries.append(entry)
+            if segment_id not in recorded or not entry.agent_names <= {UNKNOWN_AGENT, *(row.agent for row in rows)}:
+                self._incomplete_ids.append(segment_id)
+        for entry in sorted(entries, key=lambda entry: entry.time):
+            self._insert_entry(entry.upload, entry.publications)
+            if entry.upload.id not in file_ids:
+                self._mark_lost(entry.upload.id)
 
-    def _insert_entry(self, upload: Upload, time: float, verified_status: FileStatus | None = None) -> None:
-        previous = self.entries.get(upload.id)
+    def _read_publication_rows(self, segment_id: str) -> list[Publication]:
+        sql = "SELECT agent, time FROM publications WHERE id = unhex(?) ORDER BY time"
+        return [Publication(segment_id, agent, time) for agent, time in self._database.query(sql, segment_id)]
+
+    async def store_loaded_entries(self) -> None:
+        """Write the rows that a restored database lacks, and the records of files that were found without one."""
+        while segment_ids := self._incomplete_ids[:MAX_BATCH_ID_COUNT]:
+            async with self._locks.hold(*segment_ids):
+                publications = self.list_publications(segment_ids)
+                await self._insert_rows([item for item in publications if item.agent != UNKNOWN_AGENT])
+                await self.records.store_publications(publications)
+            del self._incomplete_ids[: len(segment_ids)]
+        if not self._database.get_value(HAS_RECORDS_KEY, bool):
+            await self._database.set_value(HAS_RECORDS_KEY, value=True)
+
+    async def _insert_rows(self, publications: list[Publication]) -> None:
+        rows = [(item.segment_id, item.agent, item.time) for item in publications]
+        await self._database.write(lambda transaction: transaction.execute_many(_INSERT_PUBLICATION, rows))
+
+    def list_publications(self, segment_ids: Iterable[str]) -> list[Publication]:
+        """Return the publications of those `segment_ids` that are queued or lost."""
+        entries = (self.entries.get(key) or self.lost_entries.get(key) for key in segment_ids)
+        return [publication for entry in entries if entry for publication in entry.publications]
+
+    @contextlib.asynccontextmanager
+    async def lock_publications(self, segment_ids: list[str]) -> AsyncIterator[list[Publication]]:
+        """Yield the publications of `segment_ids`, and delay any further one until the block ends."""
+        async with self._locks.hold(*segment_ids):
+            yield self.list_publications(segment_ids)
+
+    def is_blocked(self, segment_id: str) -> bool:
+        entry = self.entries.get(segment_id)
+        return entry is not None and not any(map(self.records.follows_all_discards, entry.publications))
+
+    def _insert_entry(
+        self, upload: Upload, new_publications: list[Publication], verified_status: FileStatus | None = None
+    ) -> None:
+        previous, publications = self.entries.get(upload.id), self.list_publications([upload.id]) + new_publications
         self.used_bytes += upload.size - (previous.upload.size if previous else 0)
-        entry = self.entries.setdefault(upload.id, OutboxEntry(upload, time))
+        entry = self.entries.setdefault(upload.id, OutboxEntry(upload, publications[0].time, publications))
         entry.upload, entry.status = upload, "queued"
         entry.is_unreadable, entry.verified_status = False, verified_status
-        entry.agent_names.add(upload.agent)
-        if lost_entry := self.lost_entries.pop(upload.id, None):
-            entry.agent_names |= lost_entry.agent_names
+        entry.set_publications(publications)
+        self.lost_entries.pop(upload.id, None)
         self.changed.notify()
 
     async def enqueue(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
@@ -115,25 +188,32 @@ class Outbox:
                 await incoming.receive(chunks)
                 async with self._locks.hold(upload.id):
                     await self._store_publication(incoming, upload, time)
-                    self._insert_entry(upload, time, self._files.volume.get_status(upload.id))
         except StorageFullError as error:
             raise OutboxFullError(f"The outbox of {self._node.name} has no space. {error}") from error
         # The verified file and its name are synced, and every start queues all such files again.
         return UploadResult("queued")
 
     async def _store_publication(self, incoming: IncomingSegment, upload: Upload, time: float) -> None:
-        def insert_rows(transaction: Transaction) -> None:
-            sql = "INSERT OR REPLACE INTO publications VALUES (unhex(?), ?, 'queued', ?)"
-            transaction.execute(sql, upload.id, upload.agent, time)
-            transaction.execute(_INSERT_UNSAVED, upload.id, upload.size)
-
+        nonces = self.records.get_discard_nonces(upload.id)
+        publication = Publication(upload.id, upload.agent, time, nonces, is_from_this_process=True)
+        repeats = [item for item in self.list_publications([upload.id]) if item.agent == upload.agent]
+        while self.records.is_discarded(publication) or publication.file_name in {item.file_name for item in repeats}:
+            publication.time += 1e-6  # The wall clock has repeated a value.
+        await incoming.publish_durably(self._insert_rows([publication]))
         try:
-            await incoming.publish_durably(self._database.write(insert_rows))
-        except (UnavailableError, asyncio.CancelledError):
-            if upload.id not in self.entries and upload.id not in self.lost_entries:
-                with contextlib.suppress(UnavailableError):  # No agent got a receipt, so a missing file is no loss.
-                    await self._database.execute(_DELETE_UNSAVED, upload.id)
-            raise
+            # These report a missing file as a loss, so they are written after its name and before its receipt.
+            await gather_all(
+                self.records.store_publications([publication]),
+                self._database.execute(_INSERT_UNSAVED, upload.id, upload.size),
+            )
+        finally:  # The next start would queue the file too.
+            self._insert_entry(upload, [publication], self._files.volume.get_status(upload.id))
+        if len(repeats) >= MAX_REPEAT_COUNT:  # The first record attributes the segment, so it stays.
+            await self._remove_publications(self.entries[upload.id], repeats[1:2])
+
+    async def _remove_publications(self, entry: OutboxEntry, publications: list[Publication]) -> None:
+        await self.records.delete_publications(publications)
+        entry.set_publications([item for item in entry.publications if item not in publications])
 
     @contextlib.asynccontextmanager
     async def _announce_arrival(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
@@ -175,7 +255,8 @@ class Outbox:
             # P1: the outcome is durable on two hubs, so a receipt need not wait for this site's record of it.
             self.entries[segment_id].status = status
             self.changed.notify()
-            await self._database.write(record_outcome)
+            publications = self.entries[segment_id].publications
+            await gather_all(self._database.write(record_outcome), self.records.delete_publications(publications))
             # P1: the site's duty ends only here. Two hubs hold the segment, or it must never be held again.
             if status == "saved":
                 with contextlib.suppress(UnavailableError):  # The cache can download it instead.
@@ -201,7 +282,7 @@ class Outbox:
                     await self._files.run_blocking(lambda: volume.quarantine_file(segment_id))
                 self._mark_lost(segment_id)
             elif status:
-                self._insert_entry(Upload(segment_id, status.size, entry.upload.agent), entry.time, status)
+                self._insert_entry(Upload(segment_id, status.size, entry.upload.agent), [], status)
             with contextlib.suppress(StorageFullError):  # A file that was found at the start may have no row yet.
                 await self._database.execute(_INSERT_UNSAVED, segment_id, entry.upload.size)
 
@@ -225,15 +306,21 @@ class Outbox:
             del self.lost_entries[segment_id]
             return True
 
-    async def discard_entry(self, segment_id: str) -> bool:
-        """Delete a queued or lost entry, and return whether it existed."""
+    async def remove_discarded(self, segment_id: str) -> bool:
+        """Remove the discarded publications of a queued or lost entry, and return whether that deleted the entry."""
         async with self._locks.hold(segment_id):
-            if segment_id in self.entries:
-                # The site's own user withdraws the publication. The deletion is synced, so no restart queues it again.
-                await self._delete_durably(segment_id)
+            entry = self.entries.get(segment_id) or self.lost_entries.get(segment_id)
+            if entry is None:
+                return False
+            discarded = list(filter(self.records.is_discarded, entry.publications))
+            if discarded != entry.publications:
+                await self._remove_publications(entry, discarded)
+                return False
+            # P1: each receipt has a record, and the site's own user has withdrawn every one of them by name.
+            await self._delete_durably(segment_id)
+            if not self.lost_entries.pop(segment_id, None):
                 self._remove_entry(segment_id)
-                return True
-        return await self.forget_loss(segment_id)
+            return True
 
     async def _delete_durably(self, segment_id: str) -> None:
         def delete_and_sync() -> None:
@@ -242,6 +329,7 @@ class Outbox:
 
         await self._files.run_blocking(delete_and_sync)
         await self._database.execute(_DELETE_UNSAVED, segment_id)
+        await self.records.delete_publications(self.list_publications([segment_id]))
 
     def _remove_entry(self, segment_id: str) -> None:
         self.used_bytes -= self.entries.pop(segment_id).upload.size

@@ -7,7 +7,7 @@ from replayhub.errors import ReplayHubError, SchemaMismatchError
 from replayhub.node.base import Node
 from replayhub.node.schemas import check_schema
 from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header
-from replayhub.site.egress import Egress
+from replayhub.site.egress import BLOCKED_REASON, Egress
 from replayhub.site.outbox import Outbox, OutboxEntry
 from replayhub.site.uploader import Uploader
 from replayhub.transport.messages import safety
@@ -42,6 +42,8 @@ class OutboxListing:
                 check_schema(self._node.catalog.settings, header)
             except SchemaMismatchError as error:
                 hold_reason = delay_reason = str(error)
+        if self._outbox.is_blocked(upload.id):
+            delay_reason = BLOCKED_REASON
         agent_names = sorted(entry.agent_names)
         return safety.QueuedSegment(
             upload.id, task, upload.size, agent_names, entry.time, needs_prune, hold_reason, delay_reason, is_lost

@@ -5,7 +5,7 @@ import functools
 from collections.abc import Awaitable, Callable
 
 from replayhub.concurrency import get_time
-from replayhub.site.egress import Egress
+from replayhub.site.egress import BLOCKED_REASON, Egress
 from replayhub.site.outbox import Outbox
 from replayhub.site.uploader import Uploader
 from replayhub.store.files import SegmentFiles
@@ -48,8 +48,8 @@ class OutboxMonitor:
 
     async def report_changes(self, send_report: Callable[[], Awaitable[object]]) -> None:
         """Call `send_report` when a fault has begun or ended, since an idle site reports only once a minute."""
-        has_hub, held_ids = self._uploader.has_usable_hub(), self._egress.held_ids
-        queued = (entry for key, entry in self._outbox.entries.items() if key not in held_ids)
+        has_hub = self._uploader.has_usable_hub()
+        queued = (entry for key, entry in self._outbox.entries.items() if not self._egress.is_held(key))
         blocked = (entry for entry in queued if not entry.is_unreadable and (entry.failure_count > 2 or not has_hub))
         blocked_id = next((entry.upload.id for entry in blocked), None)
         if blocked_id != self._blocked_id:
@@ -64,5 +64,7 @@ class OutboxMonitor:
         entries, stall_reason = self._outbox.entries, None
         if self._blocked_id in entries and get_time() - self._blocked_time >= STALL_SECONDS:
             stall_reason = self._uploader.describe_delay(entries[self._blocked_id])[:MAX_REASON_LENGTH]
+        elif any(map(self._outbox.is_blocked, entries)):
+            stall_reason = BLOCKED_REASON
         unreadable_count = sum(entry.is_unreadable for entry in entries.values())
         return OutboxFaults(len(self._outbox.lost_entries), unreadable_count, stall_reason)

@@ -15,6 +15,7 @@ from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.discards import Discarder
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.report_contents import import_rejections
+from replayhub.site.sessions import list_ended_sessions
 from replayhub.transport.messages.recovery import GetRemovalSync
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
@@ -42,6 +43,7 @@ class SiteRecovery:
         self._discarder = discarder
         self._tokens = tokens
         self._exchange_counts: dict[HubLink, int] = {}
+        self._initial_session_ids = {cursor.session.id for cursor in cursors.by_agent.values() if cursor.session}
         node.rollback_check.hub_checks.append(self._check_report)
 
     async def _check_report(self, link: HubLink) -> None:
@@ -126,7 +128,13 @@ class SiteRecovery:
         """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""
         agent_names = sorted(self._cursors.by_agent.keys() | (report.committed_cursors if report else {}))
         async with self._cursors.locks.hold(*agent_names):
-            cursors = [self._apply_report(self._cursors.get_or_create(name), report) for name in agent_names]
+            cursors = []
+            for cursor in map(self._cursors.get_or_create, agent_names):
+                if report and self._was_removed(cursor, report):
+                    ended_ids, handed = list_ended_sessions(cursor), cursor.handed | presumed_handed
+                    await self._cursors.remove(replace(cursor, handed=handed, fenced_session_ids=ended_ids))
+                else:
+                    cursors.append(self._apply_report(cursor, report))
             await self._cursors.save(
                 [
                     replace(item, handed=item.handed | presumed_handed, delivered=item.committed, session=None)
@@ -134,6 +142,11 @@ class SiteRecovery:
                 ],
                 presumed_handed,
             )
+
+    def _was_removed(self, cursor: Cursor, later_report: SiteReport) -> bool:
+        """A report names every agent of its time. An agent that has opened since this start is later than it."""
+        has_opened = cursor.session is not None and cursor.session.id not in self._initial_session_ids
+        return cursor.agent not in later_report.committed_cursors and not has_opened
 
     def _apply_report(self, cursor: Cursor, report: SiteReport | None) -> Cursor:
         for agent in report.status.agents if report else ():

@@ -42,7 +42,7 @@ CHECKPOINT_VERSION = 1
 FENCED_SESSION_COUNT = 8
 
 
-def _list_ended_sessions(cursor: Cursor) -> tuple[str, ...]:
+def list_ended_sessions(cursor: Cursor) -> tuple[str, ...]:
     """Return the `fenced_session_ids` that apply once the present session has ended."""
     present_ids = (cursor.session.id,) if cursor.session else ()
     return (present_ids + cursor.fenced_session_ids)[:FENCED_SESSION_COUNT]
@@ -124,7 +124,7 @@ class Sessions:
             delivered=delivered,
             committed=committed,
             session=Session(request.session),
-            fenced_session_ids=_list_ended_sessions(cursor),
+            fenced_session_ids=list_ended_sessions(cursor),
         )
 
     async def handle_remove(self, _principal: Principal, request: RemoveAgent) -> Empty:
@@ -132,7 +132,7 @@ class Sessions:
             cursor = self._cursors.by_agent.get(request.agent)
             if cursor is None:
                 raise NotFoundError(f"{self._node.name} has no agent {request.agent}. See 'replayhub agent list'.")
-            await self._cursors.remove(replace(cursor, fenced_session_ids=_list_ended_sessions(cursor)))
+            await self._cursors.remove(replace(cursor, fenced_session_ids=list_ended_sessions(cursor)))
             return Empty()
 
     async def handle_get_initial_checkpoint(self, _principal: Principal, request: GetInitialCheckpoint) -> Checkpoint:

@@ -8,7 +8,7 @@ from typing import Any
 from replayhub.catalog.records import Add
 from replayhub.catalog.settings import HubMember, Role
 from replayhub.concurrency import RateLimiter, repeat_forever
-from replayhub.errors import InvalidRequestError
+from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
@@ -16,11 +16,10 @@ from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
-from replayhub.site import outbox_monitor, prefetch, reporter
+from replayhub.site import discards, outbox_monitor, prefetch, reporter
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
-from replayhub.site.discards import Discarder
 from replayhub.site.egress import Egress
 from replayhub.site.lost_segments import LostSegments
 from replayhub.site.mirror import CatalogMirror
@@ -36,7 +35,7 @@ from replayhub.site.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLO
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, reader, safety, status
-from replayhub.transport.messages.base import R, Request, Upload, UploadResult
+from replayhub.transport.messages.base import Empty, R, Request, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
@@ -79,7 +78,7 @@ class Site(Node):
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)
-        self.discarder = Discarder(self, self.outbox, self.egress, self.reporter)
+        self.discarder = discards.Discarder(self, self.outbox, self.egress, self.reporter)
         self.recovery = SiteRecovery(self, self.cursors, self.mirror, self.discarder, self.agent_tokens)
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
         self.read_pool = AdmissionPool(
@@ -110,7 +109,7 @@ class Site(Node):
             safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.AcknowledgeLosses: Route(AGENTS, self.outbox.handle_acknowledge_losses),
-            safety.RemoveAgent: Route(AGENTS, self.sessions.handle_remove),
+            safety.RemoveAgent: Route(AGENTS, self._handle_remove_agent),
             reader.FindExcluded: self._create_offline_route(reader_requests.handle_find_excluded),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
             reader.SampleSegments: Route(AGENTS, reader_requests.handle_sample),
@@ -141,6 +140,7 @@ class Site(Node):
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
+            repeat_forever(self.discarder.reconcile_outbox, discards.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox_monitor.check_files, outbox_monitor.FILE_CHECK_INTERVAL_SECONDS),
             repeat_forever(
                 lambda: self.outbox_monitor.report_changes(self.reporter.sync_reports),
@@ -213,8 +213,17 @@ class Site(Node):
         await self.outbox.quarantine_if_damaged(segment_id)
 
     async def _handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
-        self.agent_tokens.check_write_access()
+        try:
+            self.agent_tokens.check_write_access()
+        except UnavailableError:  # The token may have been replaced, so it may stop an upload but delete nothing.
+            await self.discarder.block_segments(request.ids)
+            raise
         return await self.discarder.discard_segments(request.ids)
+
+    async def _handle_remove_agent(self, principal: Principal, request: safety.RemoveAgent) -> Empty:
+        await self.sessions.handle_remove(principal, request)
+        await self.reporter.sync_reports()  # A restored site learns of the removal from a report without the agent.
+        return Empty()
 
     async def _handle_list_schemas(self, _principal: Principal, _request: safety.ListSchemas) -> safety.SchemaList:
         return safety.SchemaList.from_settings(self.catalog.settings)

@@ -75,7 +75,7 @@ class Uploader:
         return next(filter(self._is_idle, entries), None)
 
     def _is_idle(self, entry: OutboxEntry) -> bool:
-        return entry.upload.id not in self._active_ids and entry.upload.id not in self._egress.held_ids
+        return entry.upload.id not in self._active_ids and not self._egress.is_held(entry.upload.id)
 
     def _find_arrival(self) -> IncomingSegment | None:
         """Return a publication in progress that can be uploaded without overtaking a queued segment."""
@@ -120,11 +120,11 @@ class Uploader:
         self._active_ids.add(segment_id)
         try:
             # Another status is an outcome that is already known, after which only the removal failed.
-            status = await self._upload_entry(entry.upload) if entry.status == "queued" else entry.status
+            status = await self._upload_entry(entry) if entry.status == "queued" else entry.status
             await self._outbox.complete_entry(segment_id, status)
         except ReplayHubError as error:
             await self._outbox.quarantine_if_damaged(segment_id)
-            if segment_id in self._outbox.entries and segment_id not in self._egress.held_ids:
+            if segment_id in self._outbox.entries and not self._egress.is_held(segment_id):
                 logger.warning("Segment %s is still in the outbox, and will be retried: %s", segment_id, error)
                 entry.last_error = str(error)
                 entry.failure_count += 1
@@ -137,10 +137,11 @@ class Uploader:
         self._retries.remove_entry(segment_id)
         return None
 
-    async def _upload_entry(self, upload: Upload) -> PublicationStatus:
+    async def _upload_entry(self, entry: OutboxEntry) -> PublicationStatus:
         try:
-            self._node.catalog.check_not_pruned(upload.id)
+            self._node.catalog.check_not_pruned(entry.upload.id)
             await self._node.links.changed.wait_until(self._list_hubs)
+            upload = self._outbox.entries.get(entry.upload.id, entry).upload  # A discard may have changed its agent.
             with self._open_entry(upload.id) as read_chunks:
                 await self._save_segment(upload, read_chunks)
         except SegmentPrunedError:  # R2: only a prune in effect raises it, here or at the hub.

@@ -1,0 +1,99 @@
+"""Orders publications and discards, by records that any copy of the outbox's directory includes.
+
+A restore may combine files and a database of different ages, so neither is evidence of order. Instead, a discard names
+one publication, and a publication lists the discards of its segment that preceded it. If neither refers to the other,
+their order is unknown. Each record is a file with a unique name, so merging two directories yields their union.
+"""
+
+import contextlib
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from blake3 import blake3
+
+from replayhub.errors import StorageFullError
+from replayhub.names import NAME_PATTERN
+from replayhub.store.files import SegmentFiles
+from replayhub.transport.messages.replication import Discard
+
+ID_PREFIX_LENGTH = 16
+PUBLICATIONS_DIRECTORY = "publications"
+DISCARDS_DIRECTORY = "discards"
+
+_PUBLICATION_NAME = re.compile(r"([0-9a-f]{16})\.([0-9a-f]{48})\.([0-9]+\.[0-9]{6})\.(.+)")
+_DISCARD_NAME = re.compile(r"([0-9a-f]{16})\.(-?[0-9]{1,19})")
+
+
+@dataclass
+class Publication:
+    segment_id: str
+    agent: str
+    time: float  # Distinguishes publications. It does not order them relative to discards (R3).
+    earlier_nonces: frozenset[int] = frozenset()  # Of the segment's discards that are known to precede it.
+    is_from_this_process: bool = False
+
+    @property
+    def file_name(self) -> str:
+        return f"{self.segment_id[:ID_PREFIX_LENGTH]}.{self.segment_id[ID_PREFIX_LENGTH:]}.{self.time:.6f}.{self.agent}"
+
+    def create_discard(self) -> Discard:
+        """Return the discard that names this publication. Its row in `publications` yields the same one."""
+        digest = blake3(self.file_name.encode()).digest(8)
+        return Discard(self.segment_id[:ID_PREFIX_LENGTH], int.from_bytes(digest, "big") >> 1)
+
+
+class PublicationRecords:
+    def __init__(self, files: SegmentFiles, database_discards: list[Discard]) -> None:
+        self._files = files
+        self._volume = files.volume
+        self._nonces_by_prefix: defaultdict[str, set[int]] = defaultdict(set)
+        matches = filter(None, map(_DISCARD_NAME.fullmatch, self._volume.read_metadata(DISCARDS_DIRECTORY)))
+        self.add_discards([*database_discards, *(Discard(match[1], int(match[2])) for match in matches)])
+
+    def list_discards(self) -> list[Discard]:
+        return [Discard(prefix, nonce) for prefix, nonces in self._nonces_by_prefix.items() for nonce in sorted(nonces)]
+
+    def get_discard_nonces(self, segment_id: str) -> frozenset[int]:
+        return frozenset(self._nonces_by_prefix.get(segment_id[:ID_PREFIX_LENGTH], ()))
+
+    def is_discarded(self, publication: Publication) -> bool:
+        nonces = self.get_discard_nonces(publication.segment_id)
+        return bool(nonces) and publication.create_discard().nonce in nonces
+
+    def follows_all_discards(self, publication: Publication) -> bool:
+        nonces = self.get_discard_nonces(publication.segment_id)
+        return not nonces or (nonces <= publication.earlier_nonces and not self.is_discarded(publication))
+
+    def add_discards(self, discards: Iterable[Discard]) -> None:
+        """Apply `discards` in memory."""
+        for discard in discards:
+            self._nonces_by_prefix[discard.id_prefix].add(discard.nonce)
+
+    async def store_discards(self, discards: list[Discard]) -> None:
+        self.add_discards(discards)
+        with contextlib.suppress(StorageFullError):  # A discard must be able to free a full disk.
+            await self._write_files(DISCARDS_DIRECTORY, {f"{item.id_prefix}.{item.nonce}": b"" for item in discards})
+
+    def read_publications(self) -> dict[str, list[Publication]]:
+        """Return the stored publications by segment ID. Damaged content only makes an order unknown."""
+        publications: dict[str, list[Publication]] = {}
+        for name, content in self._volume.read_metadata(PUBLICATIONS_DIRECTORY).items():
+            if (match := _PUBLICATION_NAME.fullmatch(name)) and NAME_PATTERN.match(match[4]):
+                nonces = frozenset(map(int, re.findall(rb"-?[0-9]{1,20}", content)))
+                publication = Publication(match[1] + match[2], match[4], float(match[3]), nonces)
+                publications.setdefault(publication.segment_id, []).append(publication)
+        return publications
+
+    async def store_publications(self, publications: Iterable[Publication]) -> None:
+        contents = {item.file_name: " ".join(map(str, sorted(item.earlier_nonces))).encode() for item in publications}
+        await self._write_files(PUBLICATIONS_DIRECTORY, contents)
+
+    async def delete_publications(self, publications: Iterable[Publication]) -> None:
+        if names := [publication.file_name for publication in publications]:
+            await self._files.run_blocking(lambda: self._volume.delete_metadata(PUBLICATIONS_DIRECTORY, names))
+
+    async def _write_files(self, directory: str, contents: dict[str, bytes]) -> None:
+        if contents:
+            await self._files.run_blocking(lambda: self._volume.write_metadata(directory, contents))
