@@ -8,6 +8,7 @@ import math
 import mmap
 import re
 import resource
+import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -172,6 +173,7 @@ def test_repeated_flush_reports_every_lost_segment(create_network, monkeypatch):
     network.sites[0].kill()
     for segment_id in segment_ids:
         network.sites[0].get_segment_path(segment_id).unlink()
+    shutil.rmtree(network.sites[0].data_path / "segments" / "publications")
     network.sites[0].execute_sql("DELETE FROM unsaved_segments")  # Only the agent knows of them now.
     network.sites[0].start()
     run_before_request(monkeypatch, GetReceipts, raise_interrupt)

@@ -75,7 +75,7 @@ class Scenario:
         [entry] = (await self.call(ListOutbox())).segments
         assert "discard" in entry.delay_reason
         assert "discard" in node.get_status().outbox_faults.stall_reason
-        assert await self.call(Flush("producer")) == 1
+        assert await self.call(Flush(entry.agents[0])) == 1
         return "held"
 
 
