@@ -90,8 +90,8 @@ MUTANTS = {
     "R10-consent": Mutant(
         "Lower caps prune without consent",
         "hub/capacity.py",
-        "max(compute_limit(get_current_caps(settings)), compute_limit(get_consented_caps(settings)))",
-        "compute_limit(get_current_caps(settings))",
+        "return max(limits)",
+        "return current_limit or math.inf",
     ),
     "R12": Mutant(
         "A hub with an old disk answers clients at once",

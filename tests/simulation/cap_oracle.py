@@ -20,6 +20,7 @@ class CapOracle:
         self._configured_caps = defaultdict(lambda: math.inf)
         self._consented_caps = defaultdict(lambda: math.inf)
         self._lowest_live_bytes = math.inf  # Since the first reduction without consent.
+        self._victim_ids = set()  # Of every cap prune so far, whichever hubs have heard of it.
 
     @property
     def has_unconsented_change(self):
@@ -31,12 +32,12 @@ class CapOracle:
         if has_consent or hub_name not in self._configured_caps:
             self._consented_caps[hub_name] = min(self._consented_caps[hub_name], cap_bytes)
         self._configured_caps[hub_name] = min(self._configured_caps[hub_name], cap_bytes)
-        if has_consent and cap_bytes == 0:  # Consent to a membership change also names the other hubs' caps.
-            self._consented_caps = self._configured_caps.copy()
 
-    def observe_live_ids(self, segment_ids):
-        """Record the live segments that every hub lists. A lower limit that they fit needs no consent."""
-        self._lowest_live_bytes = min(self._lowest_live_bytes, self._count_bytes(segment_ids))
+    def observe_live_ids(self, common_ids, all_ids):
+        """Record the live segments that every hub lists, and that any lists. A limit that they fit needs no consent."""
+        self._lowest_live_bytes = min(self._lowest_live_bytes, self._count_bytes(common_ids))
+        if self._count_bytes(all_ids) <= compute_limit(self._configured_caps):
+            self._consented_caps = self._configured_caps.copy()
 
     def find_violation(self, victim_ids, live_ids, published_caps):
         """Return why a hub that has applied `live_ids` and `published_caps` may not prune `victim_ids`, or None."""
@@ -48,6 +49,15 @@ class CapOracle:
         if retainable_bytes <= consented_bytes:
             return f"to less than {consented_bytes:.0f} bytes without consent"
         return None
+
+    def find_double_prune(self, victim_ids, unpruned_ids, published_caps):
+        """Record a prune, and return why its victims and those of concurrent prunes together are too many, or None.
+
+        `unpruned_ids` are the segments that any hub has listed, except those that the pruning hub knows to be pruned.
+        """
+        new_ids, remaining_ids = set(victim_ids) - self._victim_ids, unpruned_ids - self._victim_ids
+        self._victim_ids |= new_ids
+        return self.find_violation(new_ids, remaining_ids, published_caps) if new_ids else None
 
     def _count_bytes(self, segment_ids):
         return sum(len(self._payloads[segment_id]) for segment_id in segment_ids)

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 
 from replayhub.catalog.database import DatabaseDamagedError
-from replayhub.catalog.records import Kind, Prune, decode_add, get_kind
+from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
 from replayhub.transport.messages.admin import AddHub, RemoveHub
@@ -133,19 +133,23 @@ class Oracle:
 
     def _observe_live_ids(self):
         if self._caps.has_unconsented_change:
-            common_ids = set.intersection(*(self._shown_ids[hub.name] for hub in self._world.hubs))
-            self._caps.observe_live_ids(common_ids - self.pruned_ids)
+            listings = [self._shown_ids[hub.name] - self.pruned_ids for hub in self._world.hubs]
+            self._caps.observe_live_ids(set.intersection(*listings), set.union(*listings))
 
     def _check_cap_prune(self, node, prune):
         self._world.counts["R10: cap prune"] += 1
         heads, settings = node.catalog.vector.heads, node.catalog.settings
-        live_ids = list_covered_ids(self._add_dots, heads) - list_covered_ids(self._prune_dots, heads)
+        pruned_ids = list_covered_ids(self._prune_dots, heads)
+        live_ids = list_covered_ids(self._add_dots, heads) - pruned_ids
         caps = {name: math.inf for name, member in settings.get_all(HubMember).items() if member.state == "active"}
         for name, cap in settings.get_all(StorageCap).items():
             if name in caps and cap.cap_bytes is not None:
                 caps[name] = cap.cap_bytes
         violation = self._caps.find_violation(prune.ids, live_ids, caps)
         self.require(not violation, f"R10: {node.name} prunes {violation}")
+        unpruned_ids = list_covered_ids(self._add_dots, self._effective_heads) - pruned_ids | live_ids
+        violation = self._caps.find_double_prune(prune.ids, unpruned_ids, caps)
+        self.require(not violation, f"R10: {node.name} prunes an excess a second time, {violation}")
         self.require(live_ids.issuperset(prune.ids), f"R10: {node.name} prunes a segment that it does not list")
         self.require(Kind.PRUNE not in map(get_kind, node.catalog.pending_heads), "R10: two prunes are outstanding")
 
@@ -163,7 +167,10 @@ class Oracle:
             self.require(self._bodies[dot] == body, f"R1: two records have the dot {dot}")
         else:
             self._bodies[dot] = body
-            if get_kind(dot[0]) == Kind.ADD:
+            if get_kind(dot[0]) == Kind.PRUNE:
+                for segment_id in decode_prune(body).ids:
+                    self._prune_dots[segment_id].add(dot)
+            elif get_kind(dot[0]) == Kind.ADD:
                 segment_id = (add := decode_add(body)).id
                 is_attributed = add.site != "unknown" and add.agent != "replayhub-repair"
                 self.require(is_attributed, f"R4: {segment_id} is listed under {add.site}/{add.agent}")

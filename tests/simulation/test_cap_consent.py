@@ -4,11 +4,17 @@ import asyncio
 import dataclasses
 import itertools
 
+import msgspec
 import pytest
 
-from replayhub.hub.capacity import compute_limit
+from replayhub.catalog.records import Kind, get_kind
+from replayhub.catalog.settings import CapConsent, HubMember, Settings, StorageCap
+from replayhub.errors import ConflictError
+from replayhub.hub.capacity import compute_limit, compute_prune_limit, create_limit_record
 from replayhub.hub.hub import Hub
-from replayhub.transport.messages.admin import RemoveHub
+from replayhub.transport.messages.admin import AddHub, ListSettings, RemoveHub
+from replayhub.transport.messages.sync import Sync, SyncResponse
+from replayhub.transport.tokens import hash_token
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 SEGMENT_COUNT = 60  # About 55 kB.
@@ -107,3 +113,156 @@ def test_partitioned_hubs_that_list_no_segment_give_no_consent_to_a_lower_cap(hu
         assert world.hubs[0].node.retention.get_status().unconsented_hubs == [hub.name for hub in world.hubs[2:]]
 
     run_script(run_scenario, hub_count=4)
+
+
+def get_limit(hub):
+    return hub.node.retention.get_status().limit_bytes
+
+
+async def add_hub(world, name):
+    """Return the machine of a new member, which is not started."""
+    await world.create_channel(world.hubs[0]).call(AddHub(name, f"https://{name}", hash_token(name)))
+    machine = world.create_hub(name, await world.create_channel(world.hubs[0]).call(ListSettings()))
+    machine.disk.is_stale = True
+    return machine
+
+
+async def remove_dead_hub(world, hub, **options):
+    world.oracle.has_unrepaired_loss = True
+    world.destroy_machine(hub)
+    await asyncio.sleep(10)
+    await world.create_channel(world.hubs[0]).call(RemoveHub(hub.name, is_dead=True, **options))
+    await asyncio.sleep(10)
+
+
+async def save_at_site(world, site, count):
+    uploads = [world.create_upload(len(world.oracle.payloads)) for _ in range(count)]
+    for upload in uploads:
+        await world.publish_segment(upload, site)
+    await world.wait_until(lambda: world.oracle.saved_ids >= {upload.id for upload in uploads})
+
+
+def test_first_cap_of_partitioned_hubs_that_list_no_segment_has_no_consent(hub_options):
+    async def run_scenario(world):
+        world.partition_machines(world.hubs[2:])
+        await save_at_site(world, world.sites[0], 30)
+
+        await restart_hubs(world.hubs[2:], hub_options, SMALL_CAP | {"storage_cap": 1000})
+        world.network.dropped_pairs.clear()
+        await asyncio.sleep(30)
+
+        assert not world.oracle.pruned_ids
+        assert world.hubs[0].node.retention.get_status().unconsented_hubs
+
+    caps = [28_000, 28_000, None, None]
+    hub_options.update({f"hub-{index}": LARGE_CAP | {"storage_cap": cap} for index, cap in enumerate(caps)})
+    run_script(run_scenario, hub_count=4)
+
+
+def test_hubs_give_no_consent_before_they_have_merged_all_adds(hub_options):
+    def withhold_adds(message):
+        if isinstance(message, Sync | SyncResponse) and is_withholding:
+            message.runs = [run for run in message.runs if get_kind(run.stream) != Kind.ADD]
+
+    async def run_scenario(world):
+        nonlocal is_withholding
+        await world.wait_until(lambda: all(map(get_limit, world.hubs)))
+        world.partition_machines([*world.hubs[2:], world.sites[1]])
+        for site in world.sites:
+            await save_at_site(world, site, 10)  # Each side fits the lower limit, and their union does not.
+        await restart_hubs(world.hubs, hub_options, SMALL_CAP)
+
+        world.observe_messages(withhold_adds)
+        world.network.dropped_pairs.clear()
+        await world.wait_until(lambda: all(len(hub.node.links.list_reachable()) == 3 for hub in world.hubs))
+        await asyncio.sleep(3)
+        is_withholding = False
+        await asyncio.sleep(20)
+
+        assert len(list_segment_ids(world.hubs[0])) == 20
+
+    is_withholding = True
+    run_script(run_scenario, hub_count=4)
+
+
+def test_death_of_a_hub_while_a_smaller_one_joins_keeps_the_limit(hub_options):
+    async def run_scenario(world):
+        await world.save_segments(20)
+        hub_options["hub-2"] = SMALL_CAP
+        new_hub = await add_hub(world, "hub-2")
+        new_hub.start()
+        await remove_dead_hub(world, world.hubs[1], abandon_last_copies=True)
+
+        assert new_hub.node.is_ready
+        assert (get_limit(new_hub), world.oracle.pruned_ids) == (90_000, set())
+
+    run_script(run_scenario, hub_count=2)
+
+
+@pytest.mark.parametrize(("segment_count", "new_cap"), [(3, 10_000), (14, 7000)])
+def test_replacement_of_a_dead_hub_neither_lowers_nor_raises_the_limit(hub_options, segment_count, new_cap):
+    async def run_scenario(world):
+        await world.wait_until(lambda: get_limit(world.hubs[0]) == 13_500)
+        await world.save_segments(segment_count)
+        await remove_dead_hub(world, world.hubs[3])
+        assert get_limit(world.hubs[0]) == 13_500
+
+        hub_options["hub-4"] = SMALL_CAP | {"storage_cap": new_cap}
+        (await add_hub(world, "hub-4")).start()
+        await asyncio.sleep(20)
+        assert (get_limit(world.hubs[0]), world.oracle.pruned_ids) == (13_500, set())
+
+    hub_options.update({f"hub-{index}": SMALL_CAP for index in range(4)})
+    run_script(run_scenario, hub_count=4)
+
+
+def test_changes_wait_for_the_upgrade_of_hubs_that_ignore_consent(hub_options, monkeypatch):
+    def get_hub_state(hub, get_state=Hub.get_hub_state):
+        return msgspec.structs.replace(get_state(hub), time=None) if hub.name in old_names else get_state(hub)
+
+    async def run_scenario(world):
+        def get_published_cap():
+            return world.hubs[1].node.catalog.settings.get(StorageCap, "hub-0").cap_bytes
+
+        await world.wait_until(lambda: get_limit(world.hubs[0]))
+        old_names.add("hub-1")
+        await restart_hubs(world.hubs[:1], hub_options, LARGE_CAP | {"storage_cap": 400_000})
+        assert get_published_cap() == 100_000
+        with pytest.raises(ConflictError, match="Upgrade hub-1"):
+            await add_hub(world, "hub-3")
+
+        old_names.clear()
+        await world.wait_until(lambda: get_published_cap() == 400_000)
+
+    old_names = set()
+    monkeypatch.setattr(Hub, "get_hub_state", get_hub_state)
+    run_script(run_scenario)
+
+
+@pytest.mark.usefixtures("hub_options")
+def test_commands_receive_no_setting_type_of_the_limit():
+    async def run_scenario(world):
+        await world.wait_until(lambda: get_limit(world.hubs[0]))
+        return {type(item).__name__ for item in await world.create_channel(world.hubs[0]).call(ListSettings())}
+
+    assert run_script(run_scenario) <= {"HubMember", "StorageCap", "Credential", "SiteRegistration"}  # As in 0.1.0.
+
+
+def create_settings(caps):
+    members = [HubMember(name=name, url=f"https://{name}") for name in caps]
+    return Settings([*members, *(StorageCap(name=name, cap_bytes=cap) for name, cap in caps.items())])
+
+
+def test_upgrade_keeps_the_limit_of_the_earlier_consents():
+    settings = create_settings({"a": 100, "b": 1000})
+    assert compute_prune_limit(settings) == 90
+    settings.apply(CapConsent(name="a", cap_bytes=1000))
+    assert compute_prune_limit(settings) == 900
+
+
+def test_delayed_consent_does_not_replace_a_limit_that_it_has_not_seen():
+    first = create_limit_record("first", {"a": 1000, "b": 1000})
+    lowered = create_limit_record("lowered", {"a": 100, "b": 100}, ("first",))
+    raised = create_limit_record("raised", {"a": 2000, "b": 2000}, ("first",))
+    for records in itertools.permutations([first, lowered, raised]):
+        assert compute_prune_limit(Settings([*create_settings(lowered.caps).list_settings(), *records])) == 1800

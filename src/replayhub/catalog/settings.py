@@ -32,6 +32,8 @@ class HubMember(Setting, frozen=True, kw_only=True):
     capacity_bytes: int | None = None
     successors: tuple[str, ...] = ()  # The hubs that were to remain when its removal was checked.
     cancellation_count: int = 0  # Of its drains.
+    allow_shrink: bool = False  # Its removal may lower the `RetentionLimit`.
+    is_dead: bool = False  # It was removed without a drain.
 
     @property
     def finality(self) -> int:
@@ -42,12 +44,21 @@ class StorageCap(Setting, frozen=True, kw_only=True):
     """A hub's `storage_cap`, which that hub publishes because placement depends on it."""
 
     cap_bytes: int | None
+    allow_shrink: bool = False  # This cap may lower the `RetentionLimit`.
 
 
 class CapConsent(Setting, frozen=True, kw_only=True):
-    """The cap of one hub down to which the network may prune (R10). None is no cap, and 0 is the hub's removal."""
+    """The cap of one hub down to which a release without `RetentionLimit` prunes. None is no cap, and 0 a removal."""
 
     cap_bytes: int | None
+
+
+class RetentionLimit(Setting, frozen=True, kw_only=True):
+    """The bytes of segments that the caps do not prune (R10). Its `name` is random, so concurrent records coexist."""
+
+    limit_bytes: int | None  # None is no limit.
+    caps: dict[str, int | None]  # Those that gave `limit_bytes`, by hub name.
+    replaced_names: tuple[str, ...] = ()
 
 
 class Invitation(msgspec.Struct, frozen=True):
@@ -162,6 +173,7 @@ AnySetting = (
     | HubMember
     | StorageCap
     | CapConsent
+    | RetentionLimit
     | Credential
     | SiteRegistration
 )

@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from replayhub.catalog.records import ID_BYTES, MAX_IDS_PER_PRUNE, MAX_SEQUENCE, Add, Kind, Prune, Run, get_kind
-from replayhub.catalog.settings import AnySetting, CapConsent, HubMember, StorageCap
+from replayhub.catalog.settings import AnySetting, CapConsent, HubMember, RetentionLimit, StorageCap
 from replayhub.errors import InvalidRequestError
 from replayhub.names import Name
 from replayhub.segment.header import MAX_SEGMENT_BYTES
@@ -82,6 +82,8 @@ def _validate_setting(setting: AnySetting) -> None:
         counts.append(setting.capacity_bytes or 0)
     elif isinstance(setting, StorageCap | CapConsent):
         counts.append(setting.cap_bytes or 0)
+    elif isinstance(setting, RetentionLimit):
+        counts.extend(filter(None, [setting.limit_bytes, *setting.caps.values()]))
     if not all(0 <= count < 2**63 for count in counts):
         raise ValueError("a version or size is outside 0 to 2**63 - 1")
     msgspec.convert(setting.time, _Time)

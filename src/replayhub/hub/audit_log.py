@@ -6,7 +6,7 @@ from replayhub.catalog.delta import read_delta
 from replayhub.catalog.records import Kind, decode_prune, get_kind
 from replayhub.transport.messages.access import AuditEvent, AuditPage, ListAuditEvents
 from replayhub.transport.service import Principal
-from replayhub.units import format_count
+from replayhub.units import format_count, format_size
 
 PAGE_ID_COUNT = 8192
 
@@ -14,6 +14,7 @@ _MEMBER_ACTIONS = {"active": "hub add", "leaving": "hub drain", "removed": "hub 
 _ACCESS_ACTIONS = {"active": "site resume", "suspended": "site suspend", "revoked": "site revoke"}
 _OTHER_ACTIONS: dict[type[settings.Setting], str] = {
     settings.CapConsent: "accept storage_cap",
+    settings.RetentionLimit: "set retention limit",
     settings.SchemaPolicy: "schema policy",
     settings.SiteRegistration: "site register",
     settings.StorageCap: "set storage_cap",
@@ -37,6 +38,8 @@ def _decode_event(stream: int, body: bytes) -> AuditEvent | None:
     if setting is None or (action := _describe_action(setting)) is None:
         return None
     subject = setting.node_name if isinstance(setting, settings.RenewedToken) else setting.name
+    if isinstance(setting, settings.RetentionLimit):
+        subject = "unlimited" if setting.limit_bytes is None else format_size(setting.limit_bytes)
     return AuditEvent(setting.time, setting.actor, action, subject, setting.reason)
 
 
@@ -57,6 +60,8 @@ def _describe_action(setting: settings.Setting) -> str | None:
             action = "site join" if setting.token_hashes else "site reissue" if setting.epoch else "site add"
         case settings.Credential():
             action = "operator reissue" if setting.role == "operator" else None  # A hub's is part of "hub add".
+        case settings.CapConsent(cap_bytes=None):
+            action = None  # It consents to nothing.
         case settings.RenewedToken():
             action = "token renew"
         case settings.TaskSchema():

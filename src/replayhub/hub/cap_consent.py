@@ -1,86 +1,145 @@
-"""Publishes this hub's storage cap, and decides when a lower cap or a removal may lower the prune limit (R10)."""
+"""Publishes this hub's storage cap and the network's limit, and lowers that limit where this prunes nothing (R10)."""
 
-from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.settings import CapConsent, Setting, StorageCap
-from replayhub.catalog.view import Totals
+import logging
+
+from replayhub.catalog.settings import CapConsent, HubMember, RetentionLimit, Setting, StorageCap
+from replayhub.catalog.vectors import covers
+from replayhub.errors import ConflictError
 from replayhub.hub import capacity
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.usage_index import UsageIndex
-from replayhub.node.links import HubLinks, call_each
-from replayhub.node.placement import get_cap_bytes
-from replayhub.transport.messages.retention import ConfirmCaps
+from replayhub.node.base import Node
+from replayhub.node.links import HubLink, call_each
+from replayhub.transport.messages.retention import CapsConfirmation, ConfirmCurrentCaps
+from replayhub.transport.service import Principal
+
+logger = logging.getLogger(__name__)
 
 CONFIRMATION_TIMEOUT_SECONDS = 3.0
 
 
+def plan_member_change(node: Node, member: HubMember) -> list[Setting]:
+    """Return the settings to publish before `member`. Raise ConflictError if it needs `allow_shrink`."""
+    if not node.catalog.settings.get_all(StorageCap):
+        return []
+    if not member.allow_shrink:
+        remaining = [link for link in node.links if link.name != member.name]
+        if names := [link.name for link in remaining if _ignores_consent(link)]:
+            raise ConflictError(
+                f"Release 0.1.0 may prune under its storage_cap when the members change. Upgrade {', '.join(names)} "
+                "first, or pass --allow-shrink."
+            )
+        if member.state == "leaving":
+            capacity.check_no_shrink(node.catalog, member.name, 0)
+    if member.state == "active":
+        return [StorageCap(name=member.name, cap_bytes=0)]  # Whichever cap the new hub starts with is then a raise.
+    return _plan_limit_protection(node, member.name)
+
+
+def _ignores_consent(link: HubLink) -> bool:
+    """Return whether the hub runs release 0.1.0, which sends no `time` and prunes by whichever caps it sees."""
+    return link.state is not None and link.state.time is None
+
+
+def _plan_limit_protection(node: Node, hub_name: str) -> list[Setting]:
+    """R10: these records precede a change to `hub_name` in one stream, so no hub sees the change without them."""
+    return [*_plan_limit_update(node), CapConsent(name=hub_name, cap_bytes=None)]
+
+
+def _plan_limit_update(node: Node) -> list[Setting]:
+    """Return a record of the limit in force, unless it is recorded already."""
+    settings = node.catalog.settings
+    caps, records = capacity.get_current_caps(settings), capacity.list_limit_records(settings)
+    if capacity.compute_limit(caps) < capacity.compute_prune_limit(settings):
+        return [] if settings.get_all(RetentionLimit) else [_create_limit_record(node, records[0].caps)]
+    is_recorded = settings.get_all(RetentionLimit) and all(record.caps == caps for record in records)
+    return [] if is_recorded else [_create_limit_record(node, caps)]
+
+
+def _create_limit_record(node: Node, caps: dict[str, int | None]) -> RetentionLimit:
+    replaced_names = tuple(record.name for record in capacity.list_limit_records(node.catalog.settings))
+    return capacity.create_limit_record(f"{node.environment.create_nonce():016x}", caps, replaced_names)
+
+
 class CapPublisher:
-    def __init__(
-        self,
-        catalog: Catalog,
-        links: HubLinks,
-        author: RecordAuthor,
-        index: UsageIndex,
-        cap: StorageCap,
-        *,
-        allow_shrink: bool,
-    ) -> None:
-        self._catalog = catalog
-        self._settings = catalog.settings
-        self._links = links
+    def __init__(self, node: Node, author: RecordAuthor, index: UsageIndex, cap: StorageCap) -> None:
+        self._node = node
+        self._catalog = node.catalog
+        self._settings = node.catalog.settings
         self._author = author
         self._index = index
         self._cap = cap
-        self._allow_shrink = allow_shrink
+        self._upgraded_names = node.database.get_value("upgraded_hubs", set[str]) or set()
+        self._awaited_names: list[str] = []
 
     def is_published(self) -> bool:
-        return get_cap_bytes(self._settings, self._cap.name) == self._cap.cap_bytes
+        published = self._settings.get(StorageCap, self._cap.name) or StorageCap(name=self._cap.name, cap_bytes=None)
+        lacks_consent = self._cap.allow_shrink and not published.allow_shrink and self._cap.cap_bytes is not None
+        return published.cap_bytes == self._cap.cap_bytes and not lacks_consent
 
     def check_configured_cap(self) -> None:
         """Raise ConflictError if the configured cap would prune at once, and the operator has not allowed that."""
-        if not self._allow_shrink:
+        if not self._cap.allow_shrink:
             capacity.check_no_shrink(self._catalog, self._cap.name, self._cap.cap_bytes)
 
     async def publish_own_cap(self) -> None:
-        name = self._cap.name
-        cap_bytes = capacity.get_current_caps(self._settings)[name] if self.is_published() else self._cap.cap_bytes
-        consented_bytes = previous_bytes = capacity.get_consented_caps(self._settings)[name]
-        # R10: --allow-shrink covers this hub's cap alone. A raise prunes nothing, and a first cap that precedes
-        # all segments is the one under which the network started. A later one may just be partitioned from them.
-        is_initial = not self._catalog.add_positions and self._settings.get(StorageCap, name) is None
-        is_raised = capacity.get_bound(cap_bytes) > capacity.get_bound(previous_bytes)
-        if is_raised or (cap_bytes and (self._allow_shrink or is_initial)):
-            consented_bytes = cap_bytes
-        # The consent comes first, because a cap without any counts as consented.
-        changes: list[Setting] = [CapConsent(name=name, cap_bytes=consented_bytes)]
-        if not self.is_published():
-            changes.append(self._cap)
-        elif consented_bytes == previous_bytes:
+        """R10: any new cap, even a higher one, can make release 0.1.0 prune, so it waits until no member runs that."""
+        links = list(self._node.links)
+        upgraded_names = self._upgraded_names | {
+            item.name for item in links if item.state and not _ignores_consent(item)
+        }
+        if upgraded_names != self._upgraded_names:
+            await self._node.database.set_value("upgraded_hubs", sorted(upgraded_names))
+            self._upgraded_names = upgraded_names
+        if self.is_published():
             return
-        await self._author.publish_settings(changes, name, "storage_cap in hub.toml")
+        names = [link.name for link in links if link.name not in upgraded_names or _ignores_consent(link)]
+        if not names:
+            changes = [*_plan_limit_protection(self._node, self._cap.name), self._cap]
+            await self._author.publish_settings(changes, self._cap.name, "storage_cap in hub.toml")
+        elif names != self._awaited_names:
+            logger.info("storage_cap is published once these hubs run a release after 0.1.0: %s.", ", ".join(names))
+        self._awaited_names = names
 
-    def list_unconsented_hubs(self) -> list[str]:
-        """Return the hubs whose lower cap or removal has no consent."""
-        consented = capacity.get_consented_caps(self._settings)
-        caps = capacity.get_current_caps(self._settings).items()
-        return sorted(name for name, cap in caps if capacity.get_bound(cap) < capacity.get_bound(consented[name]))
+    async def update_limit(self) -> None:
+        """Record a limit that has risen or has consent, or adopt a harmless one. Only the first ready hub does so."""
+        node = self._node
+        is_first = not any(
+            item.name < node.name and item.is_up and item.state and item.state.is_ready for item in node.links
+        )
+        if not is_first or not self._settings.get_all(StorageCap):
+            return
+        if changes := _plan_limit_update(node):
+            await self._author.publish_settings(changes, node.name, "the caps or members changed")
+        elif (caps := capacity.find_adoptable_caps(self._settings)) and await self._confirm_harmless(caps):
+            record = _create_limit_record(node, caps)
+            await self._author.publish_settings([record], node.name, "the change prunes nothing")
 
-    def needs_operator_consent(self, totals: Totals) -> bool:
-        old_caps, new_caps = capacity.get_consented_caps(self._settings), capacity.get_current_caps(self._settings)
-        return capacity.compute_shrinkage(totals, old_caps, new_caps) > 0
+    async def _confirm_harmless(self, caps: capacity.Caps) -> bool:
+        links, request = list(self._node.links), ConfirmCurrentCaps(capacity.get_current_caps(self._settings))
+        if not all(link.is_up for link in links) or not await self._fits_limit(caps):
+            return False
+        answers = (await call_each(links, request, CONFIRMATION_TIMEOUT_SECONDS)).values()
 
-    async def adopt_harmless_changes(self) -> None:
-        """Give consent to the current caps and members, if every active hub finds that they prune nothing now."""
-        names, request = self.list_unconsented_hubs(), ConfirmCaps(capacity.get_current_caps(self._settings))
-        peers = [link for link in self._links if request.caps[link.name] != 0]
-        is_proposer = all(link.is_up and link.name > self._cap.name for link in peers)
-        if names and is_proposer and await self.are_harmless(request.caps):
-            # R10: each segment and each concurrent change is known to the hub that recorded it, and none objects.
-            answers = await call_each(peers, request, CONFIRMATION_TIMEOUT_SECONDS)
-            if sum(answers.values()) == len(peers) and await self.are_harmless(request.caps):
-                consents = [CapConsent(name=name, cap_bytes=request.caps[name]) for name in names]
-                await self._author.publish_settings(consents, self._cap.name, "the change prunes nothing")
+        def has_merged_all() -> bool:
+            return all(covers(self._catalog.vector.heads, answer.stored_heads) for answer in answers)
 
-    async def are_harmless(self, caps: capacity.Caps) -> bool:
+        # R10: every member was ready and knew of the change when it answered, and this hub has merged all that they
+        # stored then. So the total includes every segment that was saved before the change.
+        return (
+            len(answers) == len(links)
+            and await self._catalog.changed.wait_until(has_merged_all, CONFIRMATION_TIMEOUT_SECONDS)
+            and await self._fits_limit(caps)
+            and self._node.is_ready
+            and caps == capacity.find_adoptable_caps(self._settings)
+        )
+
+    async def _fits_limit(self, caps: capacity.Caps) -> bool:
         async with self._index.hold_current() as totals:
-            is_current = self.is_published() and caps == capacity.get_current_caps(self._settings)
-            return is_current and not self.needs_operator_consent(totals)
+            return self.is_published() and not capacity.compute_excess(totals, capacity.compute_limit(caps))
+
+    async def handle_confirm_caps(self, _principal: Principal, request: ConfirmCurrentCaps) -> CapsConfirmation:
+        self._node.check_ready()
+        if not self.is_published() or request.caps != capacity.get_current_caps(self._settings):
+            raise ConflictError(f"Hub {self._node.name} knows other storage caps than the request's.")
+        return CapsConfirmation(self._catalog.vector.heads | self._catalog.pending_heads)

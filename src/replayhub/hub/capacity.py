@@ -1,13 +1,13 @@
 """How many bytes of segments the network retains under its storage caps, and which changes need consent (R10).
 
-The limit is one figure for the whole network. It depends only on settings, so no outage lowers it, and it never falls
-when a cap rises or a hub joins.
+The limit is one recorded number for the whole network. It rises with the caps at once. It falls only if every lower cap
+and removal since its record has --allow-shrink, or when `cap_consent` replaces the record.
 """
 
 import math
 from collections.abc import Iterable, Mapping
 
-from replayhub.catalog.settings import CapConsent, HubMember, Setting, Settings, StorageCap
+from replayhub.catalog.settings import CapConsent, HubMember, RetentionLimit, Settings, StorageCap
 from replayhub.catalog.view import CatalogView, Totals
 from replayhub.errors import ConflictError
 from replayhub.node.placement import COPY_COUNT, get_cap_bytes
@@ -33,7 +33,7 @@ def compute_storable_bytes(hub_sizes: Iterable[float]) -> float:
 def compute_limit(caps: Caps) -> float:
     """Return what fits without the largest hub, or on the two largest alone if that is more, less transit space."""
     sizes = sorted(filter(None, map(get_bound, caps.values())))[:-1]
-    return (1 - TRANSIT_FRACTION) * max(compute_storable_bytes(sizes), sizes[-1]) if sizes else math.inf
+    return (1 - TRANSIT_FRACTION) * max(compute_storable_bytes(sizes), sizes[-1]) if sizes else 0
 
 
 def compute_excess(totals: Totals, limit_bytes: float) -> int:
@@ -59,13 +59,60 @@ def get_current_caps(settings: Settings) -> dict[str, int | None]:
     return {name: get_cap_bytes(settings, name) if member.state == "active" else 0 for name, member in members}
 
 
-def get_consented_caps(settings: Settings) -> dict[str, int | None]:
-    return get_current_caps(settings) | {name: item.cap_bytes for name, item in settings.get_all(CapConsent).items()}
+def create_limit_record(name: str, caps: dict[str, int | None], replaced_names: tuple[str, ...] = ()) -> RetentionLimit:
+    limit = compute_limit(caps)
+    limit_bytes = min(int(limit), 2**63 - 1) if 0 < limit < math.inf else None
+    return RetentionLimit(name=name, limit_bytes=limit_bytes, caps=caps, replaced_names=replaced_names)
+
+
+def list_limit_records(settings: Settings) -> list[RetentionLimit]:
+    """Return the records that none replaces. Before the first one, return the limit that earlier releases enforced."""
+    records = settings.get_all(RetentionLimit)
+    replaced_names = {name for record in records.values() for name in record.replaced_names}
+    if names := sorted(records.keys() - replaced_names):
+        return [records[name] for name in names]
+    consented_caps = {name: consent.cap_bytes for name, consent in settings.get_all(CapConsent).items()}
+    return [create_limit_record("initial", get_current_caps(settings) | consented_caps)]
+
+
+def _get_consent_by_reduced_hub(settings: Settings, record: RetentionLimit) -> dict[str, bool]:
+    """Return, for each hub that was removed or got a lower cap since `record`, whether that had --allow-shrink."""
+    consents = {}
+    for name, cap_bytes in get_current_caps(settings).items():
+        if get_bound(cap_bytes) < get_bound(record.caps.get(name, 0)):
+            member = settings.get_all(HubMember)[name]
+            change = settings.get_all(StorageCap)[name] if member.state == "active" else member
+            consents[name] = change.allow_shrink
+    return consents
+
+
+def list_unconsented_hubs(settings: Settings) -> list[str]:
+    consents = (_get_consent_by_reduced_hub(settings, record) for record in list_limit_records(settings))
+    return sorted({name for by_hub in consents for name, has_consent in by_hub.items() if not has_consent})
 
 
 def compute_prune_limit(settings: Settings) -> float:
-    """Return the limit that prunes enforce. A lower cap or a removal affects it only once it has consent."""
-    return max(compute_limit(get_current_caps(settings)), compute_limit(get_consented_caps(settings)))
+    """Return the limit that prunes enforce. Of concurrent records, the highest applies."""
+    limits = [current_limit := compute_limit(get_current_caps(settings))]
+    for record in list_limit_records(settings):
+        consents = _get_consent_by_reduced_hub(settings, record)
+        # R10: --allow-shrink covers one hub's change, so one reduction without it keeps the recorded limit in force.
+        if not (current_limit and consents and all(consents.values())):
+            limits.append(get_bound(record.limit_bytes))
+    return max(limits)
+
+
+def find_adoptable_caps(settings: Settings) -> dict[str, int | None] | None:
+    """Return caps with a lower limit, which needs no consent if the segments fit it.
+
+    A hub that was removed as dead keeps its cap in them, for its replacement.
+    """
+    caps = get_current_caps(settings)
+    for name in list_unconsented_hubs(settings):
+        if settings.get_all(HubMember)[name].is_dead:
+            caps[name] = max((record.caps.get(name, 0) for record in list_limit_records(settings)), key=get_bound)
+    limit = compute_limit(caps)
+    return caps if 0 < limit < math.inf and math.ceil(limit) < compute_prune_limit(settings) else None
 
 
 def check_no_shrink(catalog: CatalogView, hub_name: str, cap_bytes: int | None) -> None:
@@ -79,17 +126,3 @@ def check_no_shrink(catalog: CatalogView, hub_name: str, cap_bytes: int | None) 
             f"After this change to {hub_name}, the network would prune {format_size(excess_bytes)} of segments "
             "permanently to stay within each storage_cap. Raise the caps or add a hub first, or pass --allow-shrink."
         )
-
-
-def plan_member_change(catalog: CatalogView, member: HubMember, *, allow_shrink: bool) -> list[Setting]:
-    """Return the settings to publish together with `member`. Raise ConflictError if its drain needs `allow_shrink`."""
-    if not catalog.settings.get_all(StorageCap):
-        return []
-    if member.state == "active":
-        return [StorageCap(name=member.name, cap_bytes=0)]  # Whichever cap the new hub starts with is then a raise.
-    if allow_shrink:
-        return [CapConsent(name=member.name, cap_bytes=0)]
-    if member.state == "leaving":
-        check_no_shrink(catalog, member.name, 0)
-    # The limit stays as it is. It has headroom for one lost hub, so saving continues until the replacement starts.
-    return [CapConsent(name=member.name, cap_bytes=get_consented_caps(catalog.settings)[member.name])]

@@ -51,7 +51,7 @@ from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import ChunkScheduler
 from replayhub.transport.messages import access, admin, recovery, replication, safety, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
-from replayhub.transport.messages.retention import ConfirmCapPrune, ConfirmCaps
+from replayhub.transport.messages.retention import AcceptCapPrune, ConfirmCurrentCaps, PrepareCapPrune
 from replayhub.transport.service import Principal, Route, SegmentSource
 
 HUBS: tuple[Role, ...] = ("hub",)
@@ -132,8 +132,9 @@ class Hub(Node):
             replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
             replication.ListUnavailableSegments: Route(SITES + OPERATORS, self.surveyor.handle_list_unavailable),
-            ConfirmCaps: Route(HUBS, self.retention.handle_confirm_caps),
-            ConfirmCapPrune: Route(HUBS, self.retention.handle_confirm_prune),
+            ConfirmCurrentCaps: Route(HUBS, self.retention.caps.handle_confirm_caps),
+            PrepareCapPrune: Route(HUBS, self.retention.quorum.handle_prepare),
+            AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
             replication.ReportCorruption: Route(HUBS + SITES, self.handle_corruption_report),
             replication.RegisterSite: Route(SITES, self.reports.handle_register),
             replication.StoreSiteReport: Route(SITES, self.reports.handle_store),

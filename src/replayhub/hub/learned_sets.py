@@ -1,11 +1,10 @@
-"""Reduces the cursors in a site's report to what all its active agents have committed, with bounded work."""
+"""Reduces the cursors in a site's report to what its active agents have committed, with bounded work."""
 
 import contextlib
 import zlib
 from collections.abc import Iterator
 
-from replayhub.catalog.bitmap import BitMap64
-from replayhub.catalog.dot_sets import import_dot_set
+from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.catalog.view import CatalogView
 from replayhub.errors import InvalidCheckpointError
 from replayhub.transport.messages.replication import SiteReport
@@ -17,8 +16,7 @@ MAX_SITE_BYTES = 1024 * 1024
 
 class LearnedSets:
     def __init__(self) -> None:
-        # By descending time: the positions that every agent with a pull at or after that time has committed.
-        self._intersections: list[tuple[float, BitMap64]] = []
+        self._cursors: list[tuple[float, DotSet]] = []  # Each agent's latest pull time and committed cursor.
 
     def import_cursors(self, catalog: CatalogView, report: SiteReport, receipt_time: float) -> Iterator[int]:
         """Import one cursor in each step, and yield the number of bytes that it decompressed."""
@@ -27,20 +25,18 @@ class LearnedSets:
         offset_seconds = 0.0 if report.time is None else receipt_time - report.time
         remaining_bytes = MAX_SITE_BYTES
         for name in sorted(pull_times, key=pull_times.__getitem__, reverse=True):
-            data, positions = report.committed_cursors.get(name, b""), BitMap64()
+            data, cursor = report.committed_cursors.get(name, b""), DotSet()
             byte_count = limit_bytes = max(0, min(MAX_CURSOR_BYTES, remaining_bytes))
             with contextlib.suppress(InvalidCheckpointError, zlib.error):
                 byte_count = len(zlib.decompressobj().decompress(data, limit_bytes + 1))
                 if byte_count <= limit_bytes:
-                    positions = import_dot_set(catalog, data)[0].get_scanned()  # An agent needs nothing it filters out.
-            if self._intersections:
-                positions &= self._intersections[-1][1]
-            self._intersections.append((min(pull_times[name] + offset_seconds, receipt_time), positions))
+                    cursor = import_dot_set(catalog, data)[0]
+            self._cursors.append((min(pull_times[name] + offset_seconds, receipt_time), cursor))
             remaining_bytes -= byte_count
             yield byte_count
-            if not positions:
-                return  # Every further intersection is empty too.
+            if cursor == DotSet():
+                return  # This agent is active whenever a further one is, so their intersection is empty.
 
-    def get_learned_positions(self, earliest_pull_time: float) -> BitMap64 | None:
-        """Return what all agents with a pull since `earliest_pull_time` have committed, or None if there is none."""
-        return next((item for time, item in reversed(self._intersections) if time >= earliest_pull_time), None)
+    def list_cursors(self, earliest_pull_time: float) -> list[DotSet]:
+        """Return the committed cursors of the agents with a pull since `earliest_pull_time`."""
+        return [cursor for time, cursor in self._cursors if time >= earliest_pull_time]

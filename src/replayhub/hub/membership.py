@@ -7,13 +7,14 @@ from collections.abc import Set
 import msgspec
 
 from replayhub.catalog.records import Kind, get_kind
-from replayhub.catalog.settings import AnySetting, Credential, HubMember, Setting
+from replayhub.catalog.settings import AnySetting, CapConsent, Credential, HubMember, RetentionLimit, Setting
 from replayhub.catalog.vectors import covers
 from replayhub.catalog.view import Totals
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, NotFoundError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.capacity import compute_drain_excess, compute_storable_bytes, plan_member_change
+from replayhub.hub.cap_consent import plan_member_change
+from replayhub.hub.capacity import compute_drain_excess, compute_storable_bytes
 from replayhub.hub.removal_checks import LastCopyCheck, get_replica_capacity
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import Surveyor
@@ -53,7 +54,8 @@ class Membership:
         node.follower.is_sealed = self._is_seal_durable()
 
     async def handle_list_settings(self, _principal: Principal, _request: ListSettings) -> list[AnySetting]:
-        return self._settings.list_settings()
+        # Only hubs need the limit, and the commands of earlier releases refuse a response with an unknown type.
+        return [item for item in self._settings.list_settings() if not isinstance(item, CapConsent | RetentionLimit)]
 
     async def handle_add_hub(self, principal: Principal, request: AddHub) -> Empty:
         if existing := self._settings.get(Credential, request.name):
@@ -149,7 +151,9 @@ class Membership:
     async def _publish_change(
         self, principal: Principal, request: AddHub | RemoveHub, member: HubMember, *others: Setting
     ) -> None:
-        cap_changes = plan_member_change(self._node.catalog, member, allow_shrink=request.allow_shrink)
+        is_dead = isinstance(request, RemoveHub) and request.is_dead
+        member = msgspec.structs.replace(member, allow_shrink=request.allow_shrink, is_dead=is_dead)
+        cap_changes = plan_member_change(self._node, member)
         # R10: `cap_changes` come first, so that no hub ever sees `member` without them.
         await self._author.publish_settings([*cap_changes, member, *others], principal.name, request.reason)
 

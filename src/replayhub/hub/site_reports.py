@@ -6,8 +6,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import asdict, replace
 
-from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.database import Transaction
+from replayhub.catalog.dot_sets import DotSet
 from replayhub.catalog.settings import Credential, SiteRegistration
 from replayhub.concurrency import KeyedLock
 from replayhub.errors import ConflictError, LimitExceededError, PermissionDeniedError
@@ -114,14 +114,13 @@ class SiteReports:
     def list_sites(self) -> list[ReportedSite]:
         return [ReportedSite(summary.status, summary.time) for summary in self._list_valid_summaries()]
 
-    def list_learned_positions(self) -> list[BitMap64]:
-        """Return, from memory, one set for each site with active agents: what all of them have committed.
+    def list_active_cursors(self) -> list[DotSet]:
+        """Return, from memory, the committed cursors of the active agents.
 
         Activity is judged at the time of the report, so the agents of an offline site still count.
         """
         summaries = self._list_valid_summaries()
-        learned = (item.learned.get_learned_positions(item.time - ACTIVE_AGENT_SECONDS) for item in summaries)
-        return [positions for positions in learned if positions is not None]
+        return [cursor for item in summaries for cursor in item.learned.list_cursors(item.time - ACTIVE_AGENT_SECONDS)]
 
     def _read_report(self, site_name: str) -> _StoredReport:
         [(data,)] = self._node.database.query("SELECT report FROM site_reports WHERE site = ?", site_name)

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.dot_sets import DotSet
 from replayhub.catalog.records import MAX_SEQUENCE, Add
 from replayhub.catalog.view import Totals
 
@@ -72,6 +73,17 @@ class UsageIndex:
                 if len(positions) < len(unread):
                     await asyncio.sleep(0)
             yield Totals(self._segment_count, sum(site.byte_count for site in self.sites.values()))
+
+    async def select_members(self, dot_set: DotSet) -> BitMap64:
+        """Return the positions in `dot_set`. An entry of `by_task` counts only for the segments that match its key."""
+        members = dot_set.any_task
+        for key, positions in dot_set.by_task.items():
+            task_name, _, site_name = key.partition("/")
+            sites = [site for name, site in self.sites.items() if site_name in ("", name)]
+            tasks = (site.tasks.get(name) for site in sites for name in ([task_name] if task_name else site.tasks))
+            members = members.union(*(task.positions & positions for task in tasks if task))
+            await asyncio.sleep(0)
+        return members
 
     def iterate_by_age(self, positions: BitMap64) -> Iterator[AgedSegment]:
         """Yield the segments at indexed `positions`, oldest first. Each stream is in order already."""

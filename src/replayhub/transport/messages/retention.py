@@ -2,13 +2,32 @@
 
 import msgspec
 
+from replayhub.catalog.vectors import Heads
 from replayhub.transport.messages.base import Count, Request, SegmentIds
 
+Ballot = tuple[Count, Count]  # A round number, and a nonce that makes the ballot unique.
 
-class ConfirmCaps(Request[bool]):
-    """Asks whether the hub knows exactly `caps`, and whether they would prune nothing more from its catalog."""
+
+class CapsConfirmation(msgspec.Struct):
+    stored_heads: Heads  # Pending records included.
+
+
+class ConfirmCurrentCaps(Request[CapsConfirmation]):
+    """Succeeds if the hub is ready, has published its configured cap, and knows exactly `caps`."""
 
     caps: dict[str, Count | None]
+
+
+class CapPruneVote(msgspec.Struct):
+    promised_ballot: Ballot = (0, 0)
+    accepted_ballot: Ballot = (0, 0)
+    accepted_ids: SegmentIds = []
+
+
+class PrepareCapPrune(Request[CapPruneVote]):
+    """Asks the hub to accept no ballot below `ballot`, and for the victims that it accepted last."""
+
+    ballot: Ballot
 
 
 class CapPruneConfirmation(msgspec.Struct):
@@ -16,8 +35,9 @@ class CapPruneConfirmation(msgspec.Struct):
     unlearned_ids: list[str]  # Those of `ids` that the hub does not know every active agent to have committed.
 
 
-class ConfirmCapPrune(Request[CapPruneConfirmation]):
-    """Asks which of `ids`, taken in order, the hub's own catalog and settings require to be pruned."""
+class AcceptCapPrune(Request[CapPruneConfirmation]):
+    """Asks the hub to store `ids` as the next victims, and which of them, in order, its catalog requires to prune."""
 
+    ballot: Ballot
     ids: SegmentIds
-    prune_vector_hash: str  # Of the prunes that the sender has applied. A hub that has applied others confirms nothing.
+    prune_vector_hash: str  # Of the prunes that the sender has applied. A hub that has applied others accepts nothing.

@@ -1,0 +1,85 @@
+"""A majority of the hubs agrees on the next victims of the storage caps, so that an excess is pruned once (R10).
+
+The list of victims is one Paxos register. A cap prune is always a prefix of a list that a majority has stored, and the
+list is replaced only once it is pruned. A hub that repeats a prune of which it has not heard thus selects the same IDs.
+"""
+
+from collections.abc import Callable
+
+from replayhub.catalog.database import Transaction
+from replayhub.concurrency import Signal
+from replayhub.hub.cap_consent import CONFIRMATION_TIMEOUT_SECONDS
+from replayhub.hub.capacity import get_current_caps
+from replayhub.node.base import Node
+from replayhub.node.links import HubLink, call_each
+from replayhub.transport.messages.base import R, Request
+from replayhub.transport.messages.retention import Ballot, CapPruneVote, PrepareCapPrune
+from replayhub.transport.service import Principal
+
+_VOTE_KEY = "cap_prune_vote"
+
+
+class PruneQuorum:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._highest_round = 0
+
+    def list_ready_peers(self) -> list[HubLink]:
+        """Return the other voters that answer. The voters are the active hubs, except those that have yet to start."""
+        caps, links = get_current_caps(self._node.catalog.settings), self._node.links.list_reachable()
+        return [link for link in links if caps[link.name] != 0 and link.state and link.state.is_ready]
+
+    def can_propose(self) -> bool:
+        is_voter = get_current_caps(self._node.catalog.settings)[self._node.name] != 0
+        return is_voter and len(self.list_ready_peers()) >= self._count_required_peers()
+
+    def _count_required_peers(self) -> int:
+        return max(1, sum(cap != 0 for cap in get_current_caps(self._node.catalog.settings).values()) // 2)
+
+    async def handle_prepare(self, _principal: Principal, request: PrepareCapPrune) -> CapPruneVote:
+        self._node.check_ready()  # R12: by the end of a recovery, it has the prunes of any vote that it has forgotten.
+        return await self.store_vote(request.ballot)
+
+    async def store_vote(self, ballot: Ballot, victim_ids: list[str] | None = None) -> CapPruneVote:
+        """Promise `ballot` and accept any `victim_ids`, unless a higher ballot is promised. Return the durable vote."""
+
+        def update_vote(transaction: Transaction) -> CapPruneVote:
+            vote = transaction.get_value(_VOTE_KEY, CapPruneVote) or CapPruneVote()
+            if ballot >= vote.promised_ballot:
+                vote.promised_ballot = ballot
+                if victim_ids is not None:
+                    vote.accepted_ballot, vote.accepted_ids = ballot, victim_ids
+                transaction.set_value(_VOTE_KEY, vote)
+            return vote
+
+        return await self._node.database.write(update_vote)
+
+    async def prepare_ballot(self) -> tuple[Ballot, list[str]] | None:
+        """Return a ballot that a majority has promised, and the latest victims that any of those hubs has accepted."""
+        stored = self._node.database.get_value(_VOTE_KEY, CapPruneVote) or CapPruneVote()
+        ballot = max(self._highest_round, stored.promised_ballot[0]) + 1, self._node.environment.create_nonce()
+
+        def is_promised(vote: CapPruneVote) -> bool:
+            self._highest_round = max(self._highest_round, vote.promised_ballot[0])
+            return vote.promised_ballot == ballot
+
+        votes = await self.collect_majority(PrepareCapPrune(ballot), is_promised)
+        if not votes or not is_promised(own_vote := await self.store_vote(ballot)):
+            return None
+        return ballot, max([own_vote, *votes], key=lambda vote: vote.accepted_ballot).accepted_ids
+
+    async def collect_majority(self, request: Request[R], is_approval: Callable[[R], bool]) -> list[R]:
+        """Return the first approvals that form a majority with this hub, or none. A slow minority delays nothing."""
+        approvals: list[R] = []
+        pending, required_count, answered = self.list_ready_peers(), self._count_required_peers(), Signal()
+
+        async def call_peer(link: HubLink) -> None:
+            answers = await call_each([link], request, CONFIRMATION_TIMEOUT_SECONDS)
+            approvals.extend(filter(is_approval, answers.values()))
+            pending.remove(link)
+            answered.notify()
+
+        for link in list(pending):
+            self._node.start_task(call_peer(link))
+        await answered.wait_until(lambda: len(approvals) >= required_count or not pending)
+        return list(approvals) if len(approvals) >= required_count else []

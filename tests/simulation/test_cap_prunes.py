@@ -1,0 +1,84 @@
+"""The network prunes its excess once, and committed segments first (R10)."""
+
+import asyncio
+
+import pytest
+
+from replayhub.catalog.dot_sets import DotSet, PullFilter, export_dot_set
+from replayhub.catalog.records import Prune
+from replayhub.transport.messages.replication import StoreSiteReport
+from replayhub.transport.messages.status import AgentStatus
+from tests.harness.scripted_world import list_segment_ids, run_script
+
+CAP_BYTES = 20_000
+RETAINED_COUNT = 29  # With four hubs.
+
+
+async def save_task(world, task, count):
+    uploads = [world.create_upload(index, task) for index in range(count)]
+    for upload in uploads:
+        await world.publish_segment(upload)
+    await world.wait_until_settled()
+    return {upload.id for upload in uploads}
+
+
+def report_cursor(world, cursor):
+    """Add an active agent that has committed `cursor` to every further report of a site."""
+
+    def add_agent(message):
+        if isinstance(message, StoreSiteReport):
+            message.report.status.agents[:] = [AgentStatus("learner", 0, 0, message.report.time, {})]
+            message.report.committed_cursors["learner"] = data
+
+    data = export_dot_set(world.hubs[0].node.catalog, cursor)
+    world.observe_messages(add_agent)
+
+
+@pytest.mark.parametrize("sites", [None, ["site-0"]])
+def test_filtered_commit_covers_only_the_segments_that_match(sites):
+    async def run_scenario(world):
+        committed_ids = await save_task(world, "brain", 8)
+        await save_task(world, "liver", RETAINED_COUNT - 8)
+        positions = world.hubs[0].node.catalog.add_positions
+        report_cursor(world, DotSet().with_positions(positions, PullFilter.from_names(["brain"], sites)))
+        await asyncio.sleep(40)
+
+        await save_task(world, "heart", 4)
+        await asyncio.sleep(5)
+        assert set() < world.oracle.pruned_ids <= committed_ids
+
+    run_script(run_scenario, hub_count=4, storage_cap=CAP_BYTES)
+
+
+@pytest.mark.parametrize("is_confirmed_before", [False, True])
+def test_sides_of_a_partition_that_prefer_different_victims_prune_the_excess_once(is_confirmed_before):
+    """With `is_confirmed_before`, the partition separates a hub from the majority that has just confirmed its prune."""
+
+    async def run_scenario(world):
+        minority = world.hubs[:2]
+
+        async def append_records(stream, records, append=minority[0].node.catalog.append_records):
+            if isinstance(records[0], Prune):
+                world.partition_machines(minority)
+            return await append(stream, records)
+
+        for hub in world.hubs:
+            hub.node.retention._compute_excess = lambda _totals: 0
+        await save_task(world, "brain", 10)
+        await save_task(world, "liver", 35)
+        for hub in minority:
+            positions = hub.node.retention._index.sites["site-0"].tasks["brain"].positions
+            hub.node.retention._get_learned_positions = lambda positions=positions: asyncio.sleep(0, positions.copy())
+        minority[0].node.catalog.append_records = append_records
+        if not is_confirmed_before:
+            world.partition_machines(minority)
+        for hub in world.hubs:
+            del hub.node.retention._compute_excess
+        await asyncio.sleep(30)
+        assert len(list_segment_ids(world.hubs[-1])) == 38
+
+        world.network.dropped_pairs.clear()
+        await world.wait_until_settled()
+        assert len(world.oracle.pruned_ids) == 7
+
+    run_script(run_scenario, hub_count=5, storage_cap=CAP_BYTES)
