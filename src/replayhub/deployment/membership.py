@@ -61,6 +61,7 @@ def add_hub(client: NetworkClient, kit_path: Path, hub: HubEntry, reason: str, *
             _create_hub_directory(client, directory.path, hub)
         token_hash = hash_token(_load_token(client, directory, hub))
         request = AddHub(hub.name, hub.url, token_hash, hub.capacity and int(hub.capacity), reason, allow_shrink)
+        request.version = client.create_change_version(HubMember, hub.name)
         _send_change(client, request)
         client.urls[hub.name] = hub.url
     update_admin_kit(client, kit_path)

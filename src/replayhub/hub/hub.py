@@ -117,7 +117,7 @@ class Hub(Node):
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
         schemas = SchemaRequests(self.author)
-        credentials = AccessRequests(self, self.author)
+        credentials = self.access = AccessRequests(self, self.author)
         catalog = CatalogRequests(self, self.author, self.sync)
         return {
             sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
@@ -170,6 +170,7 @@ class Hub(Node):
             self.scheduler.grant_turns(),
             repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
             repeat_forever(self.readiness.complete_recovery),
+            repeat_forever(self.access.announce_start),
             repeat_forever(self.replicas.delete_pruned),
             repeat_forever(self.scrubber.advance_pass),
             repeat_forever(self.repairer.check_held_replicas),

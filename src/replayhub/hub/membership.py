@@ -31,6 +31,7 @@ from replayhub.units import format_size
 
 logger = logging.getLogger(__name__)
 
+HUB_EPOCH = 2**62  # Above that of every site, so that a concurrent `site add` of the name cannot lock the hub out.
 DRAIN_CHECK_INTERVAL_SECONDS = 0.5
 STATUS_TIMEOUT_SECONDS = 3.0
 CANCELLATION_DELAY_SECONDS = 3.0  # Lets the loser of a race cancel first, after which the winner may continue.
@@ -64,10 +65,16 @@ class Membership:
             raise ConflictError(f"The name {request.name} is or was in use. Choose another one.")
         if any(member.url == request.url for member in self._settings.list_members()):
             raise ConflictError(f"Another member already has the URL {request.url}.")
-        member = HubMember(name=request.name, url=request.url, capacity_bytes=request.capacity_bytes)
+        version = self._author.resolve_version(HubMember, request.name, request.version)
+        member = HubMember(name=request.name, url=request.url, capacity_bytes=request.capacity_bytes, version=version)
         expiry_time = self._node.clock.get_time() + TOKEN_LIFETIME_SECONDS
         credential = Credential(
-            name=request.name, role="hub", token_hashes=(request.token_hash,), expiry_time=expiry_time
+            name=request.name,
+            role="hub",
+            token_hashes=(request.token_hash,),
+            expiry_time=expiry_time,
+            epoch=HUB_EPOCH,
+            version=version,
         )
         await self._publish_change(principal, request, member, credential)
         return Empty()

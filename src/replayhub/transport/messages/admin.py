@@ -7,7 +7,7 @@ import msgspec
 from replayhub.catalog.records import Dot
 from replayhub.catalog.settings import AnySetting
 from replayhub.names import Name
-from replayhub.transport.messages.base import DEFAULT_REASON, Empty, NodeUrl, Reason, Request, SegmentIds
+from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, NodeUrl, Reason, Request, SegmentIds
 from replayhub.transport.messages.status import SegmentEntry
 
 
@@ -51,6 +51,7 @@ class AddHub(Request[Empty]):
     capacity_bytes: Annotated[int, msgspec.Meta(gt=0, le=2**63 - 1)] | None = None
     reason: Reason = DEFAULT_REASON
     allow_shrink: bool = False
+    version: Count | None = None  # From `Settings.create_change_version`. By default, the hub creates it.
 
 
 class RemoveHub(Request[Empty]):
