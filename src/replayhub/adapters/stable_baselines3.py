@@ -24,12 +24,10 @@ from replayhub.errors import InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
 from replayhub.segment.header import NAME_SEPARATOR
 
-# The library's `add` counts no rows. So an import leaves copies of its last steps in this attribute of the buffer, by
-# index, and has been overwritten once they differ.
-IMPORT_ATTRIBUTE = "replayhub_imported_steps"
-COMPARED_STEP_COUNT = 16
-# By index, the segment ID and the digest of each imported step. A step with another digest has been overwritten.
+# By index, the segment ID (None for plain arrays) and the digest of each imported step. `_add_own_step` removes the
+# steps that it overwrites. A step with another digest was overwritten without it.
 ORIGIN_ATTRIBUTE = "replayhub_step_origins"
+SCALAR_SPACE = spaces.Box(-np.inf, np.inf, ())
 
 
 def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: bool = False) -> dict[str, Any]:
@@ -43,13 +41,14 @@ def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: 
     if row_count % buffer.n_envs:
         raise InvalidRequestError(f"row_count must be a multiple of n_envs={buffer.n_envs}, not {row_count}.")
     steps = np.arange(buffer.pos - row_count // buffer.n_envs, buffer.pos) % buffer.buffer_size
-    if not allow_imported and _includes_imported(buffer, len(steps)):
+    if not allow_imported and _find_origins(buffer, steps.tolist()):
         raise InvalidRequestError(
             f"The newest {row_count} rows include imported ones, which would be published as this agent's own. "
             "Export before importing, and at most the rows collected since the last import."
         )
     columns = {
-        name: storage[steps].swapaxes(0, 1).reshape(row_count, *shape) for name, storage, shape in _list_columns(buffer)
+        name: storage[steps].swapaxes(0, 1).reshape(row_count, *space.shape)
+        for name, storage, space in _list_columns(buffer)
     }
     if isinstance(space := buffer.action_space, spaces.Box):  # The arithmetic of the policy's `unscale_action`.
         actions = space.low + 0.5 * (columns["action"] + 1.0) * (space.high - space.low)
@@ -76,20 +75,18 @@ def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]
     row_count = len(columns["reward"])
     step_count = -(-row_count // buffer.n_envs)
     rows = (np.arange(step_count * buffer.n_envs) % row_count).reshape(buffer.n_envs, -1).T[-buffer.buffer_size :]
-    steps = (np.arange(buffer.pos, buffer.pos + len(rows)) % buffer.buffer_size).tolist()
+    steps = np.arange(buffer.pos, buffer.pos + len(rows)) % buffer.buffer_size
     terminated = columns["terminated"][rows]
     is_done = terminated | columns["truncated"][rows] | (rows == row_count - 1)
     is_done[-1] = True
     values = [columns[name][rows].reshape(len(rows), *storage.shape[1:]) for name, storage, _ in _list_columns(buffer)]
-    indexed_steps = list(enumerate(steps))
-    origins = {step: (segment_id, _hash_step(values, index)) for index, step in indexed_steps if segment_id}
-    last_steps = {step: _copy_step(values, index) for index, step in indexed_steps[-COMPARED_STEP_COUNT:]}
+    origins = {step: (segment_id, _hash_step(values, index)) for index, step in enumerate(steps.tolist())}
     if buffer.size():
         _truncate_episodes(buffer, [buffer.pos - 1])
     run_uninterrupted(
         *_prepare_writes(buffer, steps, [*values, is_done, is_done & ~terminated]),
         partial(vars(buffer).setdefault(ORIGIN_ATTRIBUTE, {}).update, origins),
-        partial(setattr, buffer, IMPORT_ATTRIBUTE, last_steps),
+        partial(vars(buffer).setdefault, "add", partial(_add_own_step, buffer)),
         partial(setattr, buffer, "full", buffer.full or buffer.pos + len(rows) >= buffer.buffer_size),
         partial(setattr, buffer, "pos", (buffer.pos + len(rows)) % buffer.buffer_size),
     )
@@ -98,34 +95,29 @@ def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]
 def remove_pruned(buffer: ReplayBuffer, agent: Agent) -> None:
     """Remove the rows of each imported `Segment` that is pruned, or that `agent` has rejected."""
     _check_supported(buffer)
-    origins: dict[int, tuple[str, bytes]] = getattr(buffer, ORIGIN_ATTRIBUTE, {})
-    if not (excluded_ids := agent.create_reader().find_excluded(segment_id for segment_id, _ in origins.values())):
+    segment_ids = {segment_id for segment_id, _ in getattr(buffer, ORIGIN_ATTRIBUTE, {}).values() if segment_id}
+    if not (excluded_ids := agent.create_reader().find_excluded(segment_ids)):
         return
-    storages = _list_storages(buffer)
-    origins = {step: origin for step, origin in origins.items() if origin[1] == _hash_step(storages, step)}
     steps = (np.arange(buffer.pos - buffer.size(), buffer.pos) % buffer.buffer_size).tolist()  # Oldest first.
+    origins = _find_origins(buffer, steps)
+    # Each of these was written by the import of an excluded segment, and by nothing since.
     removed_steps = {step for step in steps if step in origins and origins[step][0] in excluded_ids}
     kept_steps = [step for step in steps if step not in removed_steps]
     kept_origins = {index: origins[step] for index, step in enumerate(kept_steps) if step in origins}
-    last_import = getattr(buffer, IMPORT_ATTRIBUTE, {})
-    imported_steps = origins.keys() | {step for step, data in last_import.items() if data == _copy_step(storages, step)}
-    indexed_steps = [(index, step) for index, step in enumerate(kept_steps) if step in imported_steps]
-    last_steps = {index: _copy_step(storages, step) for index, step in indexed_steps[-COMPARED_STEP_COUNT:]}
     _truncate_episodes(buffer, [step - 1 for step in removed_steps if step != steps[0]])
-    values = [storage[kept_steps] for storage in (*storages, buffer.dones, buffer.timeouts)]
+    values = [storage[kept_steps] for storage in (*_list_storages(buffer), buffer.dones, buffer.timeouts)]
     run_uninterrupted(
         *_prepare_writes(buffer, slice(len(kept_steps)), values),
         *_prepare_writes(
             buffer, slice(len(kept_steps), len(steps)), [0] * len(values)
         ),  # A saved buffer has these too.
         partial(setattr, buffer, ORIGIN_ATTRIBUTE, kept_origins),
-        partial(setattr, buffer, IMPORT_ATTRIBUTE, last_steps),
         partial(setattr, buffer, "full", len(kept_steps) == buffer.buffer_size),
         partial(setattr, buffer, "pos", len(kept_steps) % buffer.buffer_size),
     )
 
 
-def _prepare_writes(buffer: ReplayBuffer, steps: list[int] | slice, values: list[Any]) -> list[partial[None]]:
+def _prepare_writes(buffer: ReplayBuffer, steps: NDArray[Any] | slice, values: list[Any]) -> list[partial[None]]:
     """Return the calls that assign `values` to `steps`: one for each column, then `dones` and `timeouts`."""
     storages = [*_list_storages(buffer), buffer.dones, buffer.timeouts]
     return [partial(storage.__setitem__, steps, value) for storage, value in zip(storages, values, strict=True)]
@@ -133,29 +125,31 @@ def _prepare_writes(buffer: ReplayBuffer, steps: list[int] | slice, values: list
 
 def _truncate_episodes(buffer: ReplayBuffer, steps: list[int]) -> None:
     """Where the next row belongs to another episode, a timeout keeps n-step returns from crossing into it."""
-    timeouts = np.where(buffer.dones[steps], buffer.timeouts[steps], 1)
+    indices = np.array(steps, int)
+    timeouts = np.where(buffer.dones[indices], buffer.timeouts[indices], 1)
     run_uninterrupted(
-        partial(buffer.timeouts.__setitem__, steps, timeouts), partial(buffer.dones.__setitem__, steps, 1)
+        partial(buffer.timeouts.__setitem__, indices, timeouts), partial(buffer.dones.__setitem__, indices, 1)
     )
 
 
-def _includes_imported(buffer: ReplayBuffer, step_count: int) -> bool:
-    """Return whether the newest `step_count` steps reach back to the last import."""
-    imported: dict[int, bytes] = getattr(buffer, IMPORT_ATTRIBUTE, {})
-    if not imported:
-        return False
-    steps = list(reversed(imported))
-    overlap_count = step_count - (buffer.pos - 1 - steps[0]) % buffer.buffer_size
-    overlap = [step for step in steps if (steps[0] - step) % buffer.buffer_size < overlap_count]
-    return bool(overlap) and all(_copy_step(_list_storages(buffer), step) == imported[step] for step in overlap)
+def _add_own_step(buffer: ReplayBuffer, /, *arguments: Any, **options: Any) -> None:
+    """Replaces `buffer.add`, which leaves no other trace if the model's step equals the imported one at its index.
+
+    Saved buffers refer to this function by name.
+    """
+    step = buffer.pos
+    type(buffer).add(buffer, *arguments, **options)
+    getattr(buffer, ORIGIN_ATTRIBUTE).pop(step, None)
 
 
-def _copy_step(columns: Iterable[NDArray[Any]], step: int) -> bytes:
-    return b"".join([column[step].tobytes() for column in columns])
+def _find_origins(buffer: ReplayBuffer, steps: list[int]) -> dict[int, tuple[str | None, bytes]]:
+    """Return the origin of each of `steps` that holds imported rows."""
+    origins, storages = getattr(buffer, ORIGIN_ATTRIBUTE, {}), _list_storages(buffer)
+    return {step: origins[step] for step in steps if step in origins and origins[step][1] == _hash_step(storages, step)}
 
 
 def _hash_step(columns: Iterable[NDArray[Any]], step: int) -> bytes:
-    return blake3(_copy_step(columns, step)).digest(8)
+    return blake3(b"".join([column[step].tobytes() for column in columns])).digest(8)
 
 
 def _check_supported(buffer: ReplayBuffer) -> None:
@@ -177,25 +171,25 @@ def _list_storages(buffer: ReplayBuffer) -> list[NDArray[Any]]:
     return [storage for _, storage, _ in _list_columns(buffer)]
 
 
-def _list_columns(buffer: ReplayBuffer) -> Iterator[tuple[str, NDArray[Any], tuple[int, ...]]]:
-    """Yield the name, the buffer's array and the row shape of each column other than the episode flags."""
+def _list_columns(buffer: ReplayBuffer) -> Iterator[tuple[str, NDArray[Any], Any]]:
+    """Yield the name, the buffer's array and the space of each column other than the episode flags."""
     for name, storage in (("observation", buffer.observations), ("next_observation", buffer.next_observations)):
         if isinstance(storage, dict):
-            for key, array in flatten_columns(storage):
-                yield f"{name}{NAME_SEPARATOR}{key}", array, buffer.observation_space[key].shape
+            for key, array in storage.items():
+                yield f"{name}{NAME_SEPARATOR}{key}", array, buffer.observation_space[key]
         else:
-            yield name, storage, buffer.observation_space.shape
-    yield "action", buffer.actions, buffer.action_space.shape
-    yield "reward", buffer.rewards, ()
+            yield name, storage, buffer.observation_space
+    yield "action", buffer.actions, buffer.action_space
+    yield "reward", buffer.rewards, SCALAR_SPACE
 
 
 def _convert_columns(buffer: ReplayBuffer, columns: Mapping[str, NDArray[Any]]) -> dict[str, NDArray[Any]]:
     """Validate `columns`, and return them as the buffer stores them."""
-    row_count, space = max(1, np.size(columns.get("reward", ()))), buffer.action_space
-    layout = [(name, storage.dtype, shape) for name, storage, shape in _list_columns(buffer)]
+    row_count = max(1, np.size(columns.get("reward", ())))
+    flags = [(name, buffer.dones, SCALAR_SPACE) for name in ("terminated", "truncated")]
     converted = {}
-    for name, dtype, shape in [*layout, ("terminated", buffer.dones.dtype, ()), ("truncated", buffer.dones.dtype, ())]:
-        column, expected_shape = columns.get(name), (row_count, *shape)
+    for name, storage, space in [*_list_columns(buffer), *flags]:
+        column, dtype, expected_shape = columns.get(name), storage.dtype, (row_count, *space.shape)
         if column is None:
             raise InvalidSegmentError(f"The segment has no column {name!r}. It has {sorted(columns)}.")
         if column.shape != expected_shape or not np.can_cast(column.dtype, dtype, "same_kind"):
@@ -204,8 +198,9 @@ def _convert_columns(buffer: ReplayBuffer, columns: Mapping[str, NDArray[Any]]) 
             )
         if name == "action" and isinstance(space, spaces.Box):
             column = 2.0 * (column.astype(np.float64) - space.low) / (space.high - space.low) - 1.0
-        if name == "action" and isinstance(space, spaces.Discrete):
-            _check_values(name, column, (space.start <= column) & (column < space.start + space.n), space)
+        if isinstance(space, spaces.Discrete | spaces.MultiDiscrete):
+            stop = space.start + (space.n if isinstance(space, spaces.Discrete) else space.nvec)
+            _check_values(name, column, (space.start <= column) & (column < stop), space)
         converted[name] = _cast_column(name, column, np.dtype(bool) if name in {"terminated", "truncated"} else dtype)
     return converted
 

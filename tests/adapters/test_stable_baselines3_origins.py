@@ -1,0 +1,81 @@
+"""The adapter knows which rows it imported, and imports all of a segment or nothing."""
+
+import pickle
+import random
+import time
+
+import numpy as np
+import pytest
+
+from replayhub import InvalidRequestError, InvalidSegmentError
+from tests.harness.interrupts import run_with_interrupt
+
+pytest.importorskip("stable_baselines3")
+
+from gymnasium import spaces
+from stable_baselines3.common.buffers import DictReplayBuffer, ReplayBuffer
+
+from replayhub.adapters.stable_baselines3 import export_transitions, import_transitions, remove_pruned
+from tests.adapters.test_stable_baselines3_values import create_buffer, create_transitions
+
+
+def import_rejected_segment(agent, buffer, arrays):
+    segment_id = agent.publish(arrays, agent.name).segment_id
+    import_transitions(buffer, agent.create_reader().get_segment(segment_id))
+    agent.reject(segment_id, "invalid")
+
+
+def test_own_rows_stay_although_they_equal_the_imported_rows_that_they_replaced(shared_network, unique_name):
+    agent, buffer = shared_network.open_agent(unique_name), create_buffer()
+    import_rejected_segment(agent, buffer, create_transitions(1, 10))
+    buffer = pickle.loads(pickle.dumps(buffer))
+    for _ in range(7):
+        buffer.add(np.array([[1]]), np.array([[1]]), np.array([0]), np.array([0.0]), np.array([False]), [{}])
+    remove_pruned(buffer, agent)
+    assert buffer.size() == 7
+    assert export_transitions(buffer, 7)["observation"].tolist() == [[1]] * 7
+
+
+def test_imported_arrays_are_not_exported_after_a_later_import_is_removed(shared_network, unique_name):
+    agent, buffer = shared_network.open_agent(unique_name), create_buffer()
+    import_transitions(buffer, create_transitions(1, 4))
+    import_rejected_segment(agent, buffer, create_transitions(2, 4))
+    remove_pruned(buffer, agent)
+    with pytest.raises(InvalidRequestError, match="imported"):
+        export_transitions(buffer, 4)
+
+
+def test_interrupted_import_mixes_no_columns():
+    buffer = ReplayBuffer(200, spaces.Box(0, 255, (20_000,), np.uint8), spaces.Discrete(2), device="cpu")
+    observations = [np.full((200, 20_000), value, np.uint8) for value in (0, 1)]
+    sources = [
+        create_transitions(0, 200) | {"observation": array, "next_observation": array, "action": array[:, 0]}
+        for array in observations
+    ]
+
+    def import_other_source():
+        import_transitions(buffer, sources[1 - buffer.actions.item(0)])
+
+    start_time = time.monotonic()
+    import_other_source()
+    delay_seconds, generator = time.monotonic() - start_time, random.Random(0)
+    for _ in range(200):  # The delay converges to the end of the call, where it writes.
+        is_interrupted = run_with_interrupt(import_other_source, delay_seconds * generator.uniform(0.8, 1.2))
+        delay_seconds *= 1.03 if is_interrupted else 0.9
+        assert (buffer.observations[:, 0, 0] == buffer.actions.ravel()).all()
+
+
+@pytest.mark.parametrize(("space", "value"), [(spaces.Discrete(16), 27), (spaces.MultiDiscrete([30, 16]), [27, 27])])
+def test_discrete_observation_outside_its_space_is_refused(space, value):
+    buffer = ReplayBuffer(10, space, spaces.Discrete(2), device="cpu")
+    with pytest.raises(InvalidSegmentError, match="'observation' has the value 27"):
+        import_transitions(buffer, create_transitions(0, 1) | {"observation": [value], "next_observation": [value]})
+
+
+def test_observation_key_with_a_slash_round_trips():
+    space = spaces.Dict({"walker/position": spaces.Box(0, 9, (1,))})
+    source, target = (DictReplayBuffer(10, space, spaces.Discrete(2), device="cpu") for _ in range(2))
+    observation = {"walker/position": np.array([[7.0]])}
+    source.add(observation, observation, np.array([0]), np.array([0.0]), np.array([False]), [{}])
+    import_transitions(target, export_transitions(source, 1))
+    assert target.observations["walker/position"][: target.size()].ravel().tolist() == [7]
