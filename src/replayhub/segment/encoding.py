@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -90,12 +90,24 @@ def nest_columns(columns: Iterable[tuple[str, NDArray[Any]]]) -> dict[str, Any]:
 
 
 def _convert_to_array(name: str, value: object) -> NDArray[Any]:
-    if isinstance(value, np.ndarray) and hasattr(value, "mask"):
-        raise InvalidSegmentError(f"Column {name!r} is a masked array. Publish its data and its mask as two columns.")
     try:
-        return np.asarray(value)
-    except (ValueError, TypeError, RuntimeError) as error:
+        array = np.asarray(value)
+    except (ValueError, TypeError, RuntimeError, np.ma.MaskError) as error:
         raise InvalidSegmentError(f"Column {name!r} cannot be converted to an array: {error}") from error
+    if _contains_masked_array([value], array.ndim):
+        raise InvalidSegmentError(f"Column {name!r} is a masked array. Publish its data and its mask as two columns.")
+    return array
+
+
+def _contains_masked_array(values: Sequence[Any], max_depth: int) -> bool:
+    """`np.asarray` drops the masks of rows at every depth."""
+    types = set(map(type, values))
+    if any(issubclass(value_type, np.ndarray) and hasattr(value_type, "mask") for value_type in types):
+        return True
+    if not max_depth or not any(issubclass(value_type, Sequence) for value_type in types):
+        return False
+    sequences = (value for value in values if isinstance(value, Sequence) and not isinstance(value, memoryview))
+    return any(_contains_masked_array(sequence, max_depth - 1) for sequence in sequences)
 
 
 def _get_type_name(array: NDArray[Any]) -> str:

@@ -1,5 +1,6 @@
 """Imports arrays from npz and safetensors files. Nothing is unpickled."""
 
+import zipfile
 from pathlib import Path
 from typing import Any
 
@@ -28,9 +29,20 @@ def load_arrays(path: Path) -> dict[tuple[str, ...], Any]:
 
 
 def _load_npz(path: Path) -> dict[str, Any]:
-    with np.load(path, allow_pickle=False) as archive:
-        validate_size(sum(member.file_size for member in archive.zip.infolist()))
-        return dict(archive)
+    with zipfile.ZipFile(path) as archive:
+        validate_size(sum(member.file_size for member in archive.infolist()))
+        return {name.removesuffix(".npy"): _read_member(archive, name) for name in archive.namelist()}
+
+
+def _read_member(archive: zipfile.ZipFile, name: str) -> Any:
+    with archive.open(name) as file:
+        try:
+            array = np.lib.format.read_array(file, allow_pickle=False)
+        except ValueError as error:
+            raise ValueError(f"member {name!r}: {error}") from error
+        if file.read(1):  # `zipfile` checks the CRC only at the end of a member, and NumPy stops where its header says.
+            raise ValueError(f"member {name!r} is damaged: it has more data than the shape {array.shape} needs.")
+        return array
 
 
 def _load_safetensors(path: Path) -> dict[str, Any]:
