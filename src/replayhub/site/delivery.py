@@ -1,6 +1,7 @@
 """Hands segments to agents, each at most once as unseen (P3, R14)."""
 
 import asyncio
+import contextlib
 import functools
 from dataclasses import replace
 
@@ -55,8 +56,11 @@ class Deliverer:
                 cursor, session = self._sessions.get_session(request)
                 if session.batch_number == request.batch_number:
                     self._node.check_ready()
-                    return self._repeat_batch(session)
+                    with contextlib.suppress(ConflictError):  # A later pull may be the first to receive this batch.
+                        self._get_scan(cursor, request)
+                    return self._repeat_batch(cursor, session)
                 scan = self._get_scan(cursor, request)
+                scan.skip_rejected(cursor)
                 has_advanced = scan.examine_next(cursor)
                 batch = scan.list_ready(request.limit) if is_registered(self._node) else {}
                 deliveries = await self._deliver_batch(cursor, request, scan, batch)
@@ -103,12 +107,12 @@ class Deliverer:
         scan.mark_delivered(batch)
         return [self._create_delivery(item.add, is_redelivered=flags[key]) for key, item in batch.items()]
 
-    def _repeat_batch(self, session: Session) -> PullBatch:
+    def _repeat_batch(self, cursor: Cursor, session: Session) -> PullBatch:
         live = self._node.catalog.look_up(session.batch).adds
         deliveries = [
             self._create_delivery(next(iter(live[segment_id].values())), is_redelivered=is_redelivered)
             for segment_id, is_redelivered in session.batch.items()
-            if segment_id in live
+            if segment_id in live and segment_id not in cursor.rejections
         ]
         return PullBatch(deliveries, is_finished=False, next_batch_number=session.batch_number + 1)
 

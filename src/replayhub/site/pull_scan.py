@@ -75,6 +75,11 @@ class PullScan:
         """Whether it left new segments behind, which the next arrivals will precede."""
         return self._is_newest_first and self._arrived.intersect(self._get_remaining())
 
+    def skip_rejected(self, cursor: Cursor) -> None:
+        """Remove the candidates that the agent has rejected since they entered the window."""
+        for segment_id in self._window.keys() & cursor.rejections.keys():
+            self.skipped.update(self._window.pop(segment_id).positions)
+
     def examine_next(self, cursor: Cursor) -> bool:
         """Move a bounded number of positions into the window. Return False if there was nothing to do."""
         positions = BitMap64()
