@@ -43,7 +43,7 @@ def validate_segment_id(segment_id: object) -> str:
     """Return `segment_id` if it has the syntax of a segment ID."""
     if not isinstance(segment_id, str) or not is_segment_id(segment_id):
         raise InvalidRequestError(f"Invalid segment ID {segment_id!r:.100}: expected 64 lowercase hexadecimal digits.")
-    return segment_id
+    return str.__str__(segment_id)
 
 
 def parse_address(address: str) -> tuple[str, int]:

@@ -71,7 +71,7 @@ class Agent:
         self._connection = replace(NodeConnection.from_agent_kit(kit, timeout), logs_retries=True)
         self.site = next(iter(self._connection.channel.kit.urls))
         self._start: Start = "all" if start is None else start
-        self._session = ClientSession(name, self._start, secrets.token_hex)
+        self._session = ClientSession(self.name, self._start, secrets.token_hex)
         self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)
         self._unconfirmed = UnconfirmedSegments(self._connection)
         if start is not None and self._has_cursor():

@@ -116,4 +116,4 @@ class PullIterator(Iterator[Segment]):
             except (UnavailableError, NotFoundError):
                 continue  # R17: it stays unyielded, so no commit covers it.
             else:
-                yield Segment(delivery.segment, data, redelivered=delivery.redelivered)
+                yield Segment(delivery.segment, data, redelivered=delivery.redelivered, is_pulled=True)

@@ -30,6 +30,7 @@ class ReplaySample(NamedTuple):
 class _State(msgspec.Struct):
     version: Literal[1]
     segments: list[tuple[str, str, str, bytes]]  # ID, task, site, and the retained rows as safetensors.
+    times: dict[str, float] = {}  # By ID.
 
 
 def _allocate_fairly(capacity: int, demands: Mapping[str, int]) -> dict[str, int]:
@@ -87,10 +88,18 @@ class ReplayBuffer:
 
     def add_segment(self, segment: Segment) -> None:
         """Add a segment, unless the buffer already holds rows of it. Raise InvalidSegmentError for other columns."""
-        self.add_arrays(segment.id, segment.task, segment.site, segment.arrays)
+        time = segment.arrival_time if self.balance else None  # A pull yields cached segments before older ones.
+        self._add_entry(segment.id, segment.task, segment.site, segment.arrays, time)
 
     def add_arrays(self, segment_id: str, task: str, site: str, arrays: Mapping[Any, Any]) -> None:
         """Like `add_segment`, for what this agent published: a pull omits an agent's own segments."""
+        if not all(isinstance(name, str) for name in (segment_id, task, site)):
+            raise InvalidRequestError(f"segment_id, task and site must be strings, not {(segment_id, task, site)!r}.")
+        segment_id, task, site = map(str.__str__, (segment_id, task, site))  # A checkpoint can hold no subclass.
+        self._add_entry(segment_id, task, site, arrays, None)
+
+    def _add_entry(self, segment_id: str, task: str, site: str, arrays: Mapping[Any, Any], time: float | None) -> None:
+        """Without a `time`, the entry becomes the newest of its stratum."""
         with self._lock:
             if segment_id in self:
                 return
@@ -100,9 +109,12 @@ class ReplayBuffer:
                 raise InvalidSegmentError(f"Cannot add segment {segment_id} ({task=}, {site=}). {error}") from None
             outer_key, inner_key, *_ = [*({"task": task, "site": site}[name] for name in self.balance), "", ""]
             stratum = self._strata.setdefault((outer_key, inner_key), RowQueue())
-            stratum.append_entry(Entry(segment_id, task, site, rows))
-            if self.byte_count > self.max_bytes:
+            try:
+                stratum.insert_entry(Entry(segment_id, task, site, rows, time or stratum.get_latest_time()))
                 self._evict_excess_rows()
+            except BaseException:  # A signal handler can raise one between the insertion and the last eviction.
+                self._evict_excess_rows()
+                raise
 
     def remove_segments(self, segment_ids: str | Iterable[str]) -> None:
         removed_ids = {segment_ids} if isinstance(segment_ids, str) else set(segment_ids)
@@ -142,7 +154,8 @@ class ReplayBuffer:
                 (entry.segment_id, entry.task, entry.site, safetensors.numpy.save(dict(self._unpack_rows(entry.rows))))
                 for entry in self._list_entries()
             ]
-        return msgspec.structs.asdict(_State(1, segments))
+            times = {entry.segment_id: entry.time for entry in self._list_entries()}
+        return msgspec.structs.asdict(_State(1, segments, times))
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Replace the contents. This buffer's `max_bytes` and `balance` apply."""
@@ -150,7 +163,8 @@ class ReplayBuffer:
         try:
             parsed_state = msgspec.convert(state, _State)
             for segment_id, task, site, data in parsed_state.segments:
-                loaded.add_arrays(segment_id, task, site, nest_columns(safetensors.numpy.load(data).items()))
+                arrays = nest_columns(safetensors.numpy.load(data).items())
+                loaded._add_entry(segment_id, task, site, arrays, parsed_state.times.get(segment_id))
         except (msgspec.ValidationError, safetensors.SafetensorError) as error:
             raise InvalidCheckpointError(f"state is not the result of ReplayBuffer.state_dict(): {error}.") from error
         with self._lock:
@@ -204,6 +218,8 @@ class ReplayBuffer:
         return ((name, records[name].copy()) for name in self._row_type.names or ())
 
     def _evict_excess_rows(self) -> None:
+        if self.byte_count <= self.max_bytes:
+            return
         demands: dict[str, dict[str, int]] = {}
         for (outer_key, inner_key), stratum in self._strata.items():
             demands.setdefault(outer_key, {})[inner_key] = len(stratum)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from replayhub.client.interrupts import run_uninterrupted
 
 
-@dataclass(slots=True)
+@dataclass
 class Entry:
     """The retained rows of one segment. The columns of a row are adjacent, so one slice copies it."""
 
@@ -21,6 +21,7 @@ class Entry:
     task: str
     site: str
     rows: NDArray[np.uint8]  # Of the shape (row count, bytes in a row).
+    time: float = 0.0  # The order of eviction.
     _cached_starts: tuple[tuple[int, Sequence[str]], NDArray[Any]] | None = field(default=None, init=False)
 
     def find_sequence_starts(self, row_type: np.dtype[Any], length: int, end_columns: Sequence[str]) -> NDArray[Any]:
@@ -58,8 +59,12 @@ class RowQueue:
         entry_index = bisect.bisect(self._offsets, offset) - 1
         return self.entries[entry_index], offset - self._offsets[entry_index]
 
-    def append_entry(self, entry: Entry) -> None:
-        self._replace_entries(len(self.entries), len(self.entries), [entry], self._offsets[-1])
+    def get_latest_time(self) -> float:
+        return self.entries[-1].time if self.entries else 0.0
+
+    def insert_entry(self, entry: Entry) -> None:
+        index = bisect.bisect(self.entries, entry.time, key=lambda other: other.time)
+        self._replace_entries(index, len(self.entries), [entry, *self.entries[index:]], self._offsets[index])
 
     def remove_segments(self, segment_ids: Set[str]) -> None:
         if not self.segment_ids.isdisjoint(segment_ids):

@@ -1,7 +1,6 @@
 """Makes a segment's bytes readable in the agent's process: by memory map on the site's host, otherwise over HTTPS."""
 
 import contextlib
-import functools
 import io
 import os
 from typing import Any
@@ -19,7 +18,9 @@ from replayhub.transport.messages.status import SegmentEntry
 class Segment:
     """One immutable batch of experience. It stays valid for as long as it, or any of its arrays, is referenced."""
 
-    def __init__(self, entry: SegmentEntry, data: memoryview, *, redelivered: bool = False) -> None:
+    def __init__(
+        self, entry: SegmentEntry, data: memoryview, *, redelivered: bool = False, is_pulled: bool = False
+    ) -> None:
         self.id = entry.id
         self.task = entry.task
         self.site = entry.site
@@ -28,11 +29,15 @@ class Segment:
         self.row_count = entry.row_count
         self.redelivered = redelivered
         self.data = data.toreadonly()  # The safetensors file whose BLAKE3 hash is `id`.
+        self.arrival_time = entry.time if is_pulled else None  # Its age in a `ReplayBuffer`. A replayed one is new.
+        self._arrays: dict[str, Any] | None = None
 
-    @functools.cached_property
+    @property  # On Python 3.11, `functools.cached_property` takes a lock that a fork can inherit while it is held.
     def arrays(self) -> dict[str, Any]:
         """The columns as read-only NumPy arrays, nested as they were published."""
-        return decode_arrays(self.data)
+        if self._arrays is None:
+            self._arrays = decode_arrays(self.data)
+        return self._arrays
 
     def __repr__(self) -> str:
         return f"Segment(id={self.id!r}, task={self.task!r}, site={self.site!r}, redelivered={self.redelivered})"

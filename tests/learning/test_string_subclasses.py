@@ -1,0 +1,20 @@
+"""Names and IDs may be NumPy strings, as `Generator.choice` returns them."""
+
+import numpy as np
+
+from replayhub import ReplayBuffer
+from tests.harness import create_arrays, publish_saved
+
+
+def test_buffer_state_has_only_plain_strings():
+    buffer = ReplayBuffer(2000)
+    buffer.add_arrays(np.str_("id"), np.str_("liver"), np.str_("site"), create_arrays())
+    assert list(map(type, buffer.state_dict()["segments"][0])) == [str, str, str, bytes]
+
+
+def test_calls_accept_numpy_strings(shared_network, unique_name):
+    agent = shared_network.open_agent(np.str_(unique_name))
+    segment_id, reader = np.str_(publish_saved(agent)[0]), agent.create_reader()
+    assert reader.get_segment(segment_id).id == segment_id
+    agent.reject(segment_id, "invalid")
+    assert reader.find_excluded([segment_id]) == {segment_id}
