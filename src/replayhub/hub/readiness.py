@@ -19,7 +19,7 @@ class Readiness:
         if self._node.disk.is_recovering:
             return (
                 f"is recovering, and has yet to catch up with: {', '.join(self.list_awaited_hubs()) or 'its files'}. "
-                "If one of these hubs is lost, remove it with 'replayhub hub remove --dead'"
+                "If one of these hubs is lost, remove it with 'replayhub hub remove --dead --abandon-last-copies'"
             )
         if self._node.follower.is_sealed:
             return "is leaving the network"
