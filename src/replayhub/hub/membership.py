@@ -14,7 +14,13 @@ from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, NotFoundError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.cap_consent import plan_member_change
-from replayhub.hub.capacity import compute_drain_excess, compute_storable_bytes
+from replayhub.hub.capacity import (
+    compute_drain_excess,
+    compute_limit,
+    compute_prune_limit,
+    compute_storable_bytes,
+    get_current_caps,
+)
 from replayhub.hub.removal_checks import LastCopyCheck, get_replica_capacity
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import Surveyor
@@ -212,7 +218,10 @@ class Membership:
             if other.name < member.name and other.name in member.successors and member.name in other.successors:
                 return f"{other.name} began to drain at the same time"
         active_names = self._list_active_names()
-        capacities = [get_replica_capacity(hub, may_prune=True) for hub in await self._fetch_statuses(active_names)]
+        hubs = await self._fetch_statuses(active_names)
+        # R10: prunes make the segments fit the remaining caps only if the limit of those caps has consent.
+        may_prune = compute_prune_limit(self._settings) <= compute_limit(get_current_caps(self._settings))
+        capacities = [get_replica_capacity(hub, may_prune=may_prune) for hub in hubs]
         excess_bytes = self._node.catalog.get_totals().live_bytes - compute_storable_bytes(capacities)
         if len(active_names) < COPY_COUNT:
             reason = f"fewer than {COPY_COUNT} other hubs remain"
