@@ -12,9 +12,11 @@ from replayhub.client.health import (
     MIN_FREE_BYTES,
     SLOW_LINK_REMEDY,
     collect_status,
+    describe_incomplete_count,
     describe_link,
     describe_losses,
     describe_single_copies,
+    describe_storage_faults,
 )
 from replayhub.client.network import NetworkClient, describe_state
 from replayhub.client.saving_checks import find_outbox_problems, find_saving_problems
@@ -126,6 +128,12 @@ def _check_copies(hub: HubStatus) -> Iterator[Finding]:
         yield Finding("error", "copies", hub.name, describe_single_copies(hub), SINGLE_COPY_REMEDY)
     if hub.lost_count:
         yield Finding("error", "copies", hub.name, describe_losses(hub), LOSS_REMEDY)
+    if hub.storage_faults:
+        remedy = "Stop no other hub. Check this hub's log, its disk, and the permissions in its data directory."
+        yield Finding("error", "copies", hub.name, describe_storage_faults(hub), remedy)
+    if hub.is_counting_copies:
+        remedy = "Stop no hub until 'replayhub hub wait' succeeds."
+        yield Finding("error", "copies", hub.name, describe_incomplete_count(hub), remedy)
 
 
 def _check_expiry(name: str, remaining_seconds: float) -> Finding:

@@ -87,6 +87,14 @@ def describe_single_copies(hub: HubStatus) -> str:
     return f"{hub.name} has replicas without a confirmed second copy: {hub.under_replicated_count:,}."
 
 
+def describe_incomplete_count(hub: HubStatus) -> str:
+    return f"{hub.name} is still counting the copies of its segments."
+
+
+def describe_storage_faults(hub: HubStatus) -> str:
+    return f"{hub.name} cannot check or repair all replicas. {' '.join(hub.storage_faults)}"
+
+
 def describe_losses(hub: HubStatus) -> str:
     return f"{hub.name} reports lost segments, of which no hub has a copy: {_format_ids(hub.lost_count, hub.lost_ids)}."
 
@@ -137,6 +145,10 @@ def _find_hub_problems(hub: HubStatus, running_names: set[str]) -> Iterator[str]
         yield describe_single_copies(hub)
     if hub.lost_count:
         yield f"{describe_losses(hub)} {LOSS_REMEDY}"
+    if hub.storage_faults:
+        yield describe_storage_faults(hub)
+    if hub.is_counting_copies:
+        yield describe_incomplete_count(hub)
 
 
 def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:

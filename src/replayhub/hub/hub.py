@@ -12,7 +12,7 @@ import msgspec
 from replayhub.catalog.settings import Role, Setting
 from replayhub.catalog.vectors import count_missing
 from replayhub.concurrency import repeat_forever
-from replayhub.errors import UnavailableError
+from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.hub import audit_log, membership, retention
 from replayhub.hub.access import AccessRequests
 from replayhub.hub.authentication import Authenticator
@@ -20,20 +20,22 @@ from replayhub.hub.author import RecordAuthor
 from replayhub.hub.authorization import act_for_principal
 from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
-from replayhub.hub.census import CENSUS_INTERVAL_SECONDS, Census
-from replayhub.hub.disk_states import DiskStates
+from replayhub.hub.census import Census
+from replayhub.hub.disk_states import DiskStates, ProgressFilter
 from replayhub.hub.download_rate import DownloadRateController
 from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
+from replayhub.hub.pass_monitor import PassMonitor
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.record_ties import TieBreaker
+from replayhub.hub.relay import open_relay
 from replayhub.hub.removal_syncs import RemovalSyncs
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
-from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.replicas import DISK_STALL_SECONDS, ReplicaStore
 from replayhub.hub.restoration import Restorer
 from replayhub.hub.schema_requests import SchemaRequests
-from replayhub.hub.scrub import Scrubber
+from replayhub.hub.scrub import LISTING_RETRY_SECONDS, Scrubber
 from replayhub.hub.site_reports import SiteReports
 from replayhub.hub.survey import Surveyor
 from replayhub.hub.sync import HubSync
@@ -93,10 +95,11 @@ class Hub(Node):
         self.upload_completer = UploadCompleter(self.catalog, self.replicas, self.surveyor, self.author)
         self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.evictor, self.upload_completer)
         self.restorer = Restorer(self, self.replicas, self.surveyor, self.moves)
-        self.census = Census(self.catalog, self.links, self.replicas.index, self.surveyor, self.get_hub_state)
         self.scrubber = Scrubber(
             environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
         )
+        self.census = Census(self, self.replicas.index, self.surveyor, topology, self.scrubber.adopt_all_files)
+        self.pass_monitor = PassMonitor()
         self.readiness = Readiness(self, self.scrubber.adopt_all_files)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
@@ -162,21 +165,25 @@ class Hub(Node):
         }
 
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
+        progress = ProgressFilter(lambda: (self.sync.get_stored_heads(), self.replicas.index.get_stored_bytes()))
+        repeat_step = self.pass_monitor.repeat_step
         return [
             self.links.run_for_each(self.sync.maintain_link),
             self.links.run_for_each(self.removal_syncs.track_peer),
-            self.rollback_check.run(),
+            self.rollback_check.run(progress.consume_change),
             self.readiness.complete_startup(),
             self.scheduler.grant_turns(),
             repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
             repeat_forever(self.readiness.complete_recovery),
             repeat_forever(self.access.announce_start),
-            repeat_forever(self.replicas.delete_pruned),
-            repeat_forever(self.scrubber.advance_pass),
-            repeat_forever(self.repairer.check_held_replicas),
-            repeat_forever(self.restorer.acquire_missing_replicas),
+            repeat_step("deletion of pruned replicas", self.replicas.delete_pruned),
+            repeat_step("scrub", self.scrubber.advance_pass),
+            repeat_step("check of file sizes", self.scrubber.check_sizes),
+            repeat_forever(self.scrubber.retry_failed_listings, LISTING_RETRY_SECONDS),
+            repeat_step("check of second copies", self.repairer.check_held_replicas),
+            repeat_step("restoration of replicas", self.restorer.acquire_missing_replicas),
             repeat_forever(self.upload_completer.complete_next_batch),
-            repeat_forever(self.census.check_segments, CENSUS_INTERVAL_SECONDS),
+            repeat_step("census", self.census.check_segments),
             *(repeat_forever(self.evictor.evict_next_batch) for _ in range(EVICTION_CONCURRENCY)),
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
             repeat_forever(self.membership.advance_departures, membership.DRAIN_CHECK_INTERVAL_SECONDS),
@@ -256,7 +263,11 @@ class Hub(Node):
         async with pool.admit(principal.name), self.verify_on_disk_error(segment_id):
             if not is_peer:
                 await self.cache_filler.start_fill(principal.name, segment_id)
-            async with opening as source:
+            async with contextlib.AsyncExitStack() as stack:
+                try:
+                    source = await stack.enter_async_context(opening)
+                except StorageFullError:  # Only a download into the cache raises it.
+                    source = await stack.enter_async_context(open_relay(self, segment_id))
                 yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
 
     async def verify_durable_file(self, segment_id: str) -> None:
@@ -294,6 +305,9 @@ class Hub(Node):
             lost_ids=self.replicas.index.list_lost_ids(status.MAX_NAMED_LOST_COUNT),
             unlisted_count=len(self.upload_completer.blocked),
             unlisted_ids=list(itertools.islice(self.upload_completer.blocked, status.MAX_NAMED_LOST_COUNT)),
+            is_counting_copies=bool(self.catalog.get_totals().live_count)
+            and not (self.census.is_complete and self.scrubber.has_checked_sizes),
+            storage_faults=self._list_storage_faults(),
             repair_backlog_count=sum(group.replica_count for group in groups if group.is_due),
             is_accepting=self.replicas.is_accepting,
             network_time=network_time,
@@ -302,6 +316,14 @@ class Hub(Node):
             sync_lag={link.name: count_missing(link.heads, heads) for link in self.links if link.heads is not None},
             sites=self.reports.list_sites() if principal.role == "operator" else [],
         )
+
+    def _list_storage_faults(self) -> list[str]:
+        faults = self.pass_monitor.list_faults()
+        if errors := self.scrubber.listing_errors:
+            faults.append(f"It cannot list {', '.join(sorted(errors))} in data/segments. {errors[min(errors)]}")
+        if self.replicas.is_disk_stalled:
+            faults.append(f"An operation has waited for its disk for over {DISK_STALL_SECONDS:.0f} s.")
+        return faults
 
     def _get_state_name(self) -> status.NodeState:
         if self.disk.is_recovering:

@@ -176,14 +176,19 @@ class ReplicaIndex:
         )
         await self._insert_rows(uploads, ReplicaState.HELD, due, UNCHECKED_PARTNER, on_conflict=update)
 
-    async def insert_missing(self, uploads: Iterable[Upload], copy_count: int = COPY_COUNT) -> None:
-        """Queue the acquisition of segments that have `copy_count` replicas. A shortfall also promotes a queued row."""
+    async def insert_missing(
+        self, uploads: Iterable[Upload], copy_count: int = COPY_COUNT, *, is_requested: bool = True
+    ) -> None:
+        """Queue the acquisition of segments that have `copy_count` replicas. A shortfall also promotes a queued row.
+
+        If the acquisition `is_requested` by a holder, that hub reports the shortfall. Otherwise this one does.
+        """
         promotion = "UPDATE SET due = excluded.due WHERE state = excluded.state AND due > excluded.due"
         await self._insert_rows(
             uploads,
             ReplicaState.MISSING,
             self._get_priority_due(copy_count),
-            UNCHECKED_PARTNER if copy_count else NO_PARTNER,
+            UNCHECKED_PARTNER if copy_count and is_requested else NO_PARTNER,
             on_conflict=promotion if copy_count < COPY_COUNT else "NOTHING",
         )
 

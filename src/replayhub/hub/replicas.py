@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 DELETION_BATCH_SIZE = 256
 REQUEST_SIZE_LIFETIME_SECONDS = 3.0
+DISK_STALL_SECONDS = 30.0
 
 
 class ReplicaStore:
@@ -56,6 +57,11 @@ class ReplicaStore:
     def is_empty(self) -> bool:
         """Whether this hub holds no replica and is receiving none."""
         return not self.index.list_groups() and not self._reserved_bytes
+
+    @property
+    def is_disk_stalled(self) -> bool:
+        runners = self._files.run_blocking, self._files.incoming_runner, self._node.database.runner
+        return any(runner.get_backlog_seconds() > DISK_STALL_SECONDS for runner in runners)
 
     def get_bytes_under_cap(self) -> int | None:
         """Return what replicas leave of `storage_cap`. The cache may use it until a replica needs it."""
@@ -206,8 +212,8 @@ class ReplicaStore:
                 return False
         return True
 
-    async def adopt_files(self, shard: str) -> bool:
-        """Give rows to files that have none, and return whether a row of `shard` has no file.
+    async def adopt_files(self, shard: str) -> None:
+        """Give rows to files that have none.
 
         R5: absence from the database is no reason to delete a file.
         """
@@ -216,7 +222,6 @@ class ReplicaStore:
         async with self._locks.hold(*(orphan_ids := sorted(file_ids.difference(row_ids)))):
             statuses = {orphan_id: self._volume.get_status(orphan_id) for orphan_id in self._list_unindexed(orphan_ids)}
             await self.index.insert_held(Upload(item, status.size) for item, status in statuses.items() if status)
-        return not file_ids.issuperset(row_ids)
 
     def _list_unindexed(self, segment_ids: list[str]) -> list[str]:
         return sorted(set(segment_ids) - {replica.id for replica in self.index.get_replicas(segment_ids)})
@@ -224,6 +229,13 @@ class ReplicaStore:
     def has_file(self, replica: Replica) -> bool:
         status = self._volume.get_status(replica.id)
         return status is not None and status.size == replica.size
+
+    def can_open_file(self, replica: Replica) -> bool:
+        """Like `has_file`, but slower, and also false for a file that cannot be opened."""
+        try:
+            return self._files.get_size(replica.id) == replica.size
+        except DiskError:
+            return False
 
     async def detect_missing_file(self, segment_id: str) -> None:
         if self._volume.get_status(segment_id) is None and self.index.get_state(segment_id) == ReplicaState.HELD:

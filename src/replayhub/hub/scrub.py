@@ -2,19 +2,24 @@
 
 import asyncio
 import bisect
+import contextlib
 import itertools
+import logging
 
 import msgspec
 
 from replayhub.concurrency import RateLimiter, gather_all, get_time, map_concurrently
+from replayhub.errors import StorageFullError
 from replayhub.hub.replica_index import Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.names import validate_segment_id
 from replayhub.node.environment import Environment
 from replayhub.store.small_segments import MAX_SMALL_SEGMENT_BYTES
-from replayhub.store.volume import SHARDS
+from replayhub.store.volume import SHARDS, DiskError
 from replayhub.transport.messages.admin import CheckPage, ScrubReplicas
 from replayhub.transport.service import Principal
+
+logger = logging.getLogger(__name__)
 
 PAGE_REPLICA_COUNT = 512
 PAGE_SECONDS = 5.0  # A page ends with the read that passes this, so that a slow disk does not time out `verify`.
@@ -22,7 +27,10 @@ READ_REPLICA_COUNT = 64
 READ_BYTES = 8 * 1024 * 1024
 DISK_CONCURRENCY = 16  # On a busy hub, waiting for a thread takes longer than a listing or a short read.
 SEEK_COST_BYTES = 128 * 1024  # What opening a file counts towards the rate limit, however small it is.
-STATUS_COST_BYTES = 8 * 1024
+SIZE_CHECKS_PER_SECOND = 6000.0
+SIZE_CHECK_INTERVAL_SECONDS = 300.0
+SIZE_CHECK_INTERVAL_SECONDS_PER_REPLICA = 0.002
+LISTING_RETRY_SECONDS = 5.0
 
 
 class _Progress(msgspec.Struct):
@@ -45,43 +53,64 @@ class Scrubber:
         self._rate_limiter = RateLimiter(bytes_per_second)
         self._interval_seconds = interval_seconds
         self._adoption_lock = asyncio.Lock()
-        self._incomplete_shards: list[str] | None = None  # Those with a row that has no file. None before the listing.
+        self._has_listed_files = False
+        self._progress: _Progress | None = None
+        self.listing_errors: dict[str, DiskError] = {}  # By shard, for those whose latest listing failed.
+        self.has_checked_sizes = False
 
     async def adopt_all_files(self) -> None:
-        """Compare the names of all files with the rows. One listing after a start serves recovery and the scrub."""
+        """Compare the names of all files with the rows. One listing after a start serves recovery, census and scrub."""
         async with self._adoption_lock:
-            if self._incomplete_shards is None:
-                self._incomplete_shards = [shard for shard in SHARDS if await self._replicas.adopt_files(shard)]
+            if not self._has_listed_files:
+                for shard in SHARDS:
+                    await self._adopt_files(shard)
+                self._has_listed_files = True
 
-    async def _detect_missing_files(self) -> None:
-        """Schedule the repair of the files that were deleted while the hub was not running."""
-        index = self._replicas.index
-        while self._incomplete_shards:
-            segment_ids = index.list_ids(self._incomplete_shards[-1])
-            for start in range(0, len(segment_ids), PAGE_REPLICA_COUNT):
-                await self._verify_absent(index.get_replicas(segment_ids[start : start + PAGE_REPLICA_COUNT]))
-            self._incomplete_shards.pop()
+    async def retry_failed_listings(self) -> None:
+        for shard in list(self.listing_errors):
+            await self._adopt_files(shard)
 
-    async def _verify_absent(self, page: list[Replica]) -> None:
+    async def _adopt_files(self, shard: str) -> None:
+        """An unreadable directory stops no pass. Its replicas are still checked, one by one, from their rows."""
+        try:
+            await self._replicas.adopt_files(shard)
+        except DiskError as error:
+            if shard not in self.listing_errors:
+                logger.warning("Cannot list the directory segments/%s. %s", shard, error)
+            self.listing_errors[shard] = error
+        else:
+            self.listing_errors.pop(shard, None)
+
+    async def check_sizes(self) -> None:
+        """Schedule the repair of deleted, truncated and inaccessible files, without waiting for their hashes."""
+        after_id, checked_count, rate_limiter = "", 0, RateLimiter(SIZE_CHECKS_PER_SECOND)
+        while page := self._replicas.index.list_page(after_id, PAGE_REPLICA_COUNT):
+            await rate_limiter.consume(len(page))
+            await self._verify_unopenable(page)
+            after_id, checked_count = page[-1].id, checked_count + len(page)
+        self.has_checked_sizes = True
+        await asyncio.sleep(SIZE_CHECK_INTERVAL_SECONDS + SIZE_CHECK_INTERVAL_SECONDS_PER_REPLICA * checked_count)
+
+    async def _verify_unopenable(self, page: list[Replica]) -> None:
         held = [replica for replica in page if replica.state == ReplicaState.HELD]
-        await self._rate_limiter.consume(len(page) * STATUS_COST_BYTES)
-        absent_ids = await self._environment.run_blocking(
-            lambda: [replica.id for replica in held if not self._replicas.has_file(replica)]
+        suspect_ids = await self._environment.run_blocking(
+            lambda: [replica.id for replica in held if not self._replicas.can_open_file(replica)]
         )
-        await gather_all(*map(self._replicas.verify_replica, absent_ids))
+        await gather_all(*map(self._replicas.verify_replica, suspect_ids))
 
     async def advance_pass(self) -> None:
         """Scrub the next page. Progress is stored, so frequent restarts cannot keep a pass from finishing."""
         await self.adopt_all_files()
-        await self._detect_missing_files()
         database, get_wall_time = self._environment.database, self._environment.get_wall_time
-        progress = database.get_value("scrub", _Progress)
+        progress = self._progress or database.get_value("scrub", _Progress)
         last_id = None
         if progress:
             if progress.last_id is None:
                 await asyncio.sleep(self._interval_seconds - abs(get_wall_time() - progress.time))
             last_id = (await self._scrub_page(progress.last_id or "", self._rate_limiter)).next_page_token
-        await database.set_value("scrub", _Progress(last_id, get_wall_time()))
+        self._progress = _Progress(last_id, get_wall_time())
+        with contextlib.suppress(StorageFullError):
+            await database.set_value("scrub", self._progress)
 
     async def handle_scrub(self, _principal: Principal, request: ScrubReplicas) -> CheckPage:
         return await self._scrub_page(validate_segment_id(request.page_token) if request.page_token else "")
@@ -106,7 +135,7 @@ class Scrubber:
             last_id = batch[-1].id if batch else SHARDS[-1]
             if not (shards := [shard for shard in SHARDS if listed_id < shard <= last_id]):
                 return batch
-            await map_concurrently(self._replicas.adopt_files, shards, DISK_CONCURRENCY)
+            await map_concurrently(self._adopt_files, shards, DISK_CONCURRENCY)
             listed_id = last_id
 
     async def _find_faulty_ids(self, batch: list[Replica]) -> list[str]:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from replayhub.catalog.records import Add
-from replayhub.concurrency import gather_all
+from replayhub.concurrency import gather_all, get_time
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replica_index import LOST, UNAVAILABLE, Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
@@ -28,6 +28,7 @@ SURVEY_BATCH_SIZE = 512
 FAILED_ATTEMPT_COUNT = 2  # One failure is often a busy source, and no reason to copy to another hub.
 SURVEY_TIMEOUT_SECONDS = 5.0
 VOUCH_TIMEOUT_SECONDS = 30.0
+REQUEST_FAILURE_LIFETIME_SECONDS = 60.0
 HASH_BATCH_BYTES = 256 * 10**6
 MIN_HASH_COST_BYTES = 10**6  # What a smaller file counts towards a batch, because of its seek.
 
@@ -37,8 +38,11 @@ class Survey:
 
     def __init__(self, segment_ids: list[str], answers: Mapping[str, Holdings], peer_names: Iterable[str]) -> None:
         self.states = {name: answer.hub for name, answer in answers.items()}
+        silent_names = set(peer_names) - answers.keys()
+        # No hub that answered reaches any that did not. Otherwise those are only slow, or cut off from this one.
+        self.are_silent_hubs_down = all(silent_names.issubset(item.unreachable_hubs) for item in answers.values())
         # A hub that is not ready may have files for which it has no rows yet.
-        self.is_complete = answers.keys() >= set(peer_names) and all(hub.is_ready for hub in self.states.values())
+        self.is_complete = not silent_names and all(hub.is_ready for hub in self.states.values())
         self.holders = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.held_ids)
         self.retiring = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.retiring_ids)
         self._caching = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.cached_ids)
@@ -79,34 +83,47 @@ class Surveyor:
         self._replicas = replicas
         self._index = replicas.index
         self._get_state = get_state
+        self._request_failure_times: dict[str, list[float]] = {}  # By hub, of its latest consecutive AcquireReplicas.
 
     async def survey_hubs(self, segment_ids: list[str], *, should_recheck: bool = False) -> Survey:
         request = SurveyReplicas(segment_ids, should_recheck)
         responses = await call_each(self._node.links.list_reachable(), request, SURVEY_TIMEOUT_SECONDS)
+        for name in filter(self._is_failing_requests, responses):
+            responses[name].failed_ids = segment_ids
         responses[self._node.name] = self._describe_holdings(segment_ids)
         return Survey(segment_ids, responses, (link.name for link in self._node.links))
+
+    def _is_failing_requests(self, hub_name: str) -> bool:
+        """A hub that cannot commit still answers surveys, and has no row in which to count its own failures."""
+        times = self._request_failure_times.get(hub_name, [])
+        return len(times) >= FAILED_ATTEMPT_COUNT and get_time() - times[-1] < REQUEST_FAILURE_LIFETIME_SECONDS
 
     def _describe_holdings(self, segment_ids: list[str]) -> Holdings:
         held_ids = self._replicas.list_held(segment_ids)
         others = self._index.get_replicas(sorted(set(segment_ids).difference(held_ids)))
         missing = [replica for replica in others if replica.state == ReplicaState.MISSING]
         retiring = [replica for replica in others if replica.state == ReplicaState.HELD]
+        failed_ids = [replica.id for replica in missing if _is_failing(replica)]
         return Holdings(
             self._get_state(),
             held_ids,
             retiring_ids=[replica.id for replica in retiring if self._replicas.has_file(replica)],
             cached_ids=[segment_id for segment_id in segment_ids if segment_id in self._node.cache],
-            failed_ids=[replica.id for replica in missing if _is_failing(replica)],
+            failed_ids=segment_ids if self._replicas.is_disk_stalled else failed_ids,
             spare_bytes=self._replicas.get_spare_bytes(),
             unreachable_hubs=[link.name for link in self._node.links if not link.is_up],
         )
 
     async def request_acquisitions(self, requests: Iterable[tuple[str, AcquireReplicas]]) -> None:
-        """Send each request to the named hub. A failure is ignored, because the next check repeats the request."""
+        """Send each request to the named hub. After a failure, the next check repeats it or selects another hub."""
 
         async def send_request(hub_name: str, request: AcquireReplicas) -> None:
             links = [link for link in self._node.links if link.name == hub_name]
-            await call_each(links, request, SURVEY_TIMEOUT_SECONDS)
+            if await call_each(links, request, SURVEY_TIMEOUT_SECONDS):
+                self._request_failure_times.pop(hub_name, None)
+            elif any(link.is_up for link in links):  # An outage is subject to `repair_delay` instead.
+                times = [*self._request_failure_times.get(hub_name, []), get_time()]
+                self._request_failure_times[hub_name] = times[-FAILED_ATTEMPT_COUNT:]
 
         await gather_all(*(send_request(*item) for item in requests))
 

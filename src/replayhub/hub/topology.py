@@ -13,7 +13,7 @@ from replayhub.node.placement import Placement
 SWEEP_PAGE_SIZE = 512
 
 
-class _View(msgspec.Struct, frozen=True):
+class TopologyView(msgspec.Struct, frozen=True):
     """The active hubs that are not absent."""
 
     weights: dict[str, int] = {}
@@ -26,7 +26,7 @@ class Topology:
         self._index = index
         self._repair_delay_seconds = repair_delay_seconds
         self._first_seen_times: dict[str, float] = {}
-        self._swept_view = node.database.get_value("swept_view", _View)
+        self._swept_view = node.database.get_value("swept_view", TopologyView)
         self._availability: dict[str, bool] = {}
 
     def get_placement(self) -> Placement:
@@ -34,13 +34,13 @@ class Topology:
         return Placement(self._swept_view.weights if self._swept_view else {})
 
     def _is_absent(self, link: HubLink) -> bool:
-        """Return whether a hub has been away for `repair_delay`. This starts repairs, and never allows a deletion."""
-        last_time = link.last_contact_time or self._first_seen_times.setdefault(link.name, get_time())
+        """Return whether a hub has not answered for `repair_delay`. This starts repairs, and allows no deletion."""
+        last_time = link.last_success_time or self._first_seen_times.setdefault(link.name, get_time())
         return not link.is_up and get_time() - last_time >= self._repair_delay_seconds
 
     async def apply_changes(self) -> None:
         availability = {link.name: link.is_accepting for link in self._node.links.list_reachable()}
-        view = self._get_view()
+        view = self.get_view()
         if availability != self._availability or view != self._swept_view:
             self._availability = availability
             self._index.expedite_retries()
@@ -49,16 +49,16 @@ class Topology:
             await self._node.database.set_value("swept_view", view)
             self._swept_view = view
 
-    def _get_view(self) -> _View:
+    def get_view(self) -> TopologyView:
         node = self._node
         generations = self._swept_view.generations if self._swept_view else {}
         generations = generations | {link.name: link.state.disk.generation for link in node.links if link.state}
         weights = Placement.from_settings(node.catalog.settings).weights
         absent = {link.name for link in node.links if self._is_absent(link)}
         present_weights = {name: weight for name, weight in weights.items() if name not in absent}
-        return _View(present_weights, generations | {node.name: node.disk.generation})
+        return TopologyView(present_weights, generations | {node.name: node.disk.generation})
 
-    async def _sweep_replicas(self, view: _View) -> None:
+    async def _sweep_replicas(self, view: TopologyView) -> None:
         """Make one pass over this hub's replicas, without network traffic."""
         own_name, placement = self._node.name, Placement(view.weights)
         is_same_disk = self._swept_view and self._swept_view.generations[own_name] == view.generations[own_name]

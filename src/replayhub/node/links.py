@@ -39,6 +39,7 @@ class HubLink:
         self.state: HubState | None = None
         self.heads: Heads | None = None  # A vector that the hub's present process has reached.
         self.last_contact_time: float | None = None
+        self.last_success_time: float | None = None  # Unlike `last_contact_time`, it excludes the hub's own requests.
         self.round_trip_samples: deque[float] = deque(maxlen=ROUND_TRIP_SAMPLE_COUNT)
         self.exchange_count = 0
         self.completed_sync: CompletedSync | None = None
@@ -83,6 +84,7 @@ class HubLink:
         if self.error:
             logger.info("Hub %s is reachable.", self.name)
         self.is_up, self.error = True, None
+        self.last_success_time = get_time()
         self._changed.notify()
 
     def record_failure(self, error: ReplayHubError) -> None:

@@ -134,6 +134,8 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     unlisted_count: int = 0  # Replicas that cannot be listed: their site is unknown, or the schemas refuse them.
     unlisted_ids: list[str] = []  # The first MAX_NAMED_LOST_COUNT of them.
     reclaimable_cache_bytes: int = 0  # `cache_bytes` if the cache is on the file system of the replicas.
+    is_counting_copies: bool = False  # `under_replicated_count` and `lost_count` may still be too low.
+    storage_faults: list[str] = []  # Sentences on what keeps the hub from checking or repairing replicas.
 
     def estimate_seconds_until_full(self) -> float | None:
         """Assume that the hub keeps its share of the output. Return None if its disk will not fill."""

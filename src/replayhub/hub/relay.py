@@ -1,0 +1,48 @@
+"""Streams a segment from a peer to a client without a file, for a hub whose cache has no disk space."""
+
+import contextlib
+import functools
+from collections.abc import AsyncGenerator, AsyncIterator
+
+from replayhub.errors import InvalidRequestError, NotFoundError, UnavailableError
+from replayhub.node.base import Node
+from replayhub.node.links import HubLink, call_each
+from replayhub.segment.verifier import SegmentVerifier
+from replayhub.store.volume import Chunk
+from replayhub.transport.messages.replication import ReportCorruption
+from replayhub.transport.service import Download, SegmentSource
+
+
+@contextlib.asynccontextmanager
+async def open_relay(node: Node, segment_id: str) -> AsyncIterator[SegmentSource]:
+    async with contextlib.AsyncExitStack() as stack:
+        for link in node.list_sources(segment_id):
+            try:
+                download = await stack.enter_async_context(link.channel.get_segment(segment_id))
+            except (NotFoundError, UnavailableError):
+                continue
+            yield SegmentSource(download.size, functools.partial(_relay_chunks, node, link, segment_id, download))
+            return
+    raise UnavailableError(f"No reachable hub can send segment {segment_id}.")
+
+
+async def _relay_chunks(
+    node: Node, link: HubLink, segment_id: str, download: Download, start: int, stop: int
+) -> AsyncGenerator[Chunk, None]:
+    """R7: the whole segment is hashed, and the last chunk of the range is withheld until the hash matches."""
+    offset, withheld = 0, b""
+    try:
+        verifier = SegmentVerifier(segment_id, download.size)
+        async for chunk in download.chunks:
+            await node.environment.run_blocking(functools.partial(verifier.update, chunk))
+            if selected := chunk[max(0, start - offset) : max(0, stop - offset)]:
+                if withheld:
+                    yield withheld
+                withheld = bytes(selected)
+            offset += len(chunk)
+        verifier.finish()
+    except InvalidRequestError as error:
+        node.start_task(call_each([link], ReportCorruption(segment_id)))
+        raise UnavailableError(f"Hub {link.name} sent damaged bytes for segment {segment_id}.") from error
+    node.catalog.check_not_pruned(segment_id)  # R8
+    yield withheld
