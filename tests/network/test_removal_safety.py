@@ -77,6 +77,38 @@ def test_hub_refuses_to_abandon_a_listed_segment_whose_other_copy_is_gone(start_
     network.wait_until_verified()
 
 
+def test_import_replaces_damaged_replicas(start_network):
+    network = start_network(3, 1)
+    network.sites[0].stop()
+    segment = create_segment()
+    upload_segment(network.create_site_channel(network.sites[0], network.hubs[0]), segment)
+    network.wait_until_listed([segment.id])
+    network.wait_until_settled([segment.id])
+    dead_hub, holder = network.list_holders(segment.id)
+    dead_hub.kill()
+    for path in [path for hub in network.hubs if hub.is_running for path in hub.find_segment_files(segment.id)]:
+        flip_bit(path)
+
+    assert import_directory(network, dead_hub)["imported_count"] == 1
+    assert holder.get_segment_path(segment.id).read_bytes() == b"".join(segment.buffers)
+
+
+def test_import_names_listed_segments_whose_prune_was_abandoned(start_network):
+    network = start_network(4, 1, use_proxy=True)
+    segment_ids = publish_saved(network.open_agent("writer"), 2)
+    network.wait_until_listed(segment_ids)
+    network.partition_nodes(removed := network.hubs[2:])
+    wait_for_links(network.hubs, 1)
+    removed[0].channel.call(PruneSegments(segment_ids[:1], "recalled"))
+    for hub in removed:
+        hub.kill()
+        network.hubs[0].channel.call(RemoveHub(hub.name, is_dead=True, abandon_last_copies=True))
+
+    assert list(import_directory(network, removed[0], expected_exit_code=1)["errors"]) == segment_ids[:1]
+    network.hubs[0].channel.call(PruneSegments(segment_ids[:1], "recalled"))
+    assert import_directory(network, removed[0])["errors"] == {}
+
+
 def test_removal_that_does_not_fit_is_refused_and_a_stop_is_reported(start_network, rebuild_on_small_disk):  # noqa: F811
     network = start_network(3, 1)
     small_hub, agent = network.hubs[2], network.open_agent("writer")

@@ -1,6 +1,7 @@
 """A removal, a cancellation or a count of copies relies only on ready hubs, fresh syncs and hashed replicas."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -138,3 +139,18 @@ def test_cancellation_overrides_a_drain_that_has_not_reached_the_hub():
         assert {get_member_state(observer, hub) for observer in world.hubs} == {"active"}
 
     run_script(run_scenario, hub_count=4)
+
+
+@pytest.mark.parametrize("shares_disk", [False, True])
+def test_drain_counts_a_cache_as_space_only_on_the_disk_of_the_replicas(shares_disk, monkeypatch):
+    async def run_scenario(world):
+        await world.save_segments(20)
+        await asyncio.sleep(10)
+        leaving, full = world.hubs[:2]
+        full.disk.is_full, full.node.cache.shares_disk = True, shares_disk
+        monkeypatch.setattr(full.node.cache, "used_bytes", 10**10)
+
+        with contextlib.nullcontext() if shares_disk else pytest.raises(ConflictError, match="do not fit"):
+            await world.create_channel(leaving).call(RemoveHub(leaving.name))
+
+    run_script(run_scenario)

@@ -13,9 +13,9 @@ from replayhub.cli import options
 from replayhub.cli.output import Progress, print_result, require_confirmation
 from replayhub.client.clocks import compute_prune_cutoff
 from replayhub.client.network import NetworkClient
-from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, wait_for_propagation
+from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, catch_up_catalog, wait_for_propagation
 from replayhub.client.selectors import check_names, iterate_hub_names
-from replayhub.errors import ConflictError, NotFoundError
+from replayhub.errors import ConflictError, NotFoundError, UnavailableError
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.admin import Propagation
 from replayhub.transport.messages.status import SegmentFilter
@@ -66,7 +66,8 @@ def command(
     """Delete segments everywhere, and refuse their IDs permanently.
 
     Selects the segments that match every selector, shows a preview, and prunes exactly the previewed IDs. An ID that
-    is given without other selectors need not be listed yet.
+    is given without other selectors need not be listed yet. With other selectors, exits with 1 after the prune if hubs
+    that are absent may list further matches.
     """
     if reason is None and not dry_run:
         raise click.UsageError("Missing option '--reason'. Only --dry-run needs none.")
@@ -84,17 +85,19 @@ def command(
     hub = client.select_ready_hub(hub_name)
     segment_filter = msgspec.structs.replace(segment_filter, until=compute_prune_cutoff(client, until, min_age_seconds))
     check_names(tasks, agents, iterate_hub_names(hub))
-    plan = PrunePlan(hub, progress.show_message)
+    plan, incompleteness = PrunePlan(hub, progress.show_message), None
     with progress:
         if explicit_ids is not None and segment_filter == SegmentFilter():
             plan.select_ids(explicit_ids)
         else:
+            incompleteness = catch_up_catalog(hub)
             plan.select_matches(segment_filter, explicit_ids)
     count = plan.preview.count
     click.echo(_format_preview(plan.preview, hub.name), err=as_json)
     if expect_count not in (None, count):
         raise ConflictError(f"--expect-count is {expect_count}, but the count is {count}. Nothing was pruned.")
-    if not count and not dry_run and expect_count is None and cutoff_time is None:  # --older-than is run periodically.
+    may_be_empty = dry_run or expect_count is not None or cutoff_time is not None  # --older-than is run periodically.
+    if not (count or may_be_empty or incompleteness):
         raise NotFoundError("The selectors match no segment. If that is expected, pass --expect-count 0.")
 
     propagation, summary = Propagation([], []), "Nothing was pruned."
@@ -110,6 +113,8 @@ def command(
         {"hub": hub.name, "dry_run": dry_run} | msgspec.to_builtins(plan.preview) | msgspec.to_builtins(propagation)
     )
     print_result(result, summary, as_json=as_json)
+    if incompleteness:
+        raise UnavailableError(f"Further segments may match, because {incompleteness}, and run the command again.")
 
 
 def _read_ids(arguments: Iterable[str], lines: Iterable[str]) -> Iterator[str]:

@@ -30,7 +30,9 @@ from replayhub.units import format_age, format_count, format_duration, format_si
 DAY_SECONDS = 86_400
 EXPIRY_WARNING_SECONDS = 14 * DAY_SECONDS
 DISK_WARNING_SECONDS = 14 * DAY_SECONDS
-RECOVERY_REMEDY = "Start the hubs that it waits for, or remove a lost one with 'replayhub hub remove --dead'."
+RECOVERY_REMEDY = (
+    "Start the hubs that it waits for, or remove a lost one with 'replayhub hub remove --dead --abandon-last-copies'."
+)
 SINGLE_COPY_REMEDY = "Stop no hub. Start any that is down, and check that two hubs have free space."
 SUSPENSION_REMEDY = "The operator ends the suspension with 'replayhub site resume'."
 

@@ -13,8 +13,14 @@ from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient
-from replayhub.errors import UnavailableError
-from replayhub.transport.messages.admin import GetPrunePropagation, LookUpSegments, Propagation, PruneSegments
+from replayhub.errors import NotFoundError, UnavailableError
+from replayhub.transport.messages.admin import (
+    CatchUpCatalog,
+    GetPrunePropagation,
+    LookUpSegments,
+    Propagation,
+    PruneSegments,
+)
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 
@@ -99,6 +105,17 @@ class PrunePlan:
             except UnavailableError as error:
                 raise UnavailableError(f"{summary} The next batch failed: {error} Run the command again.") from error
             pruned_count += len(batch)
+
+
+def catch_up_catalog(hub: HubConnection) -> str | None:
+    """Return None once `hub` lists every segment that was saved before this call, or else why it may not."""
+    try:
+        names = hub.call(CatchUpCatalog())
+    except NotFoundError:
+        return f"{hub.name} runs an earlier release, which cannot check its catalog. Upgrade it"
+    if names:
+        return f"these hubs are down, not ready or cut off from {hub.name}: {', '.join(names)}. Reconnect them"
+    return None
 
 
 def wait_for_propagation(client: NetworkClient, hub_name: str) -> Propagation:

@@ -21,13 +21,14 @@ from replayhub.errors import ConfigurationError, InvalidRequestError, SegmentPru
 from replayhub.names import is_segment_id
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.volume import SHARDS
-from replayhub.transport.messages.admin import CountCopies, LookUpSegments
+from replayhub.transport.messages.admin import LookUpSegments, VerifyCopies
 from replayhub.transport.messages.base import Upload
+from replayhub.transport.messages.status import ListSegments
 
 
 class ImportResult(msgspec.Struct):
     imported_count: int = 0
-    present_count: int = 0  # A running hub has a replica.
+    present_count: int = 0  # A ready hub has an intact replica.
     pruned_count: int = 0
     unsaved_count: int = 0  # No catalog lists them: their uploads were interrupted, and their sites kept them.
     errors: dict[str, str] = {}  # By segment ID.
@@ -48,6 +49,7 @@ def import_segments(
         importer = _Importer(client, directory.data_path / "segments", catalog, show_progress)
         for batch in file_ids.iterate_batches():
             importer.import_batch(batch)
+        importer.report_abandoned_prunes()
     return importer.result
 
 
@@ -74,19 +76,17 @@ class _Importer:
         self._path = path
         self._catalog = catalog
         self._show_progress = show_progress
-        show_progress("Looking for segments without a copy")
-        pages = iterate_pages(self._hub.call, CountCopies(required_count=1))
-        self._unheld_ids = SegmentIdSet(segment_id for page in pages for segment_id in page.faulty_ids)
 
     def import_batch(self, segment_ids: list[str]) -> None:
         result, network, disk = self.result, self._hub.call(LookUpSegments(segment_ids)), self._look_up(segment_ids)
         listed = {entry.id: entry for entry in network.live}
         # P5: hubs that were removed together may have been the only ones with a prune, so the disk's prunes count too.
         pruned_ids = {*network.pruned_ids, *(disk.prunes.keys() - listed.keys() if disk else ())}
+        intact_ids = self._find_intact_ids(list(listed))
         for segment_id in segment_ids:
             if segment_id in pruned_ids:
                 result.pruned_count += 1
-            elif segment_id in listed and segment_id not in self._unheld_ids:
+            elif segment_id in intact_ids:
                 result.present_count += 1
             elif entry := listed.get(segment_id):
                 self._upload_file(Upload(segment_id, entry.size, entry.agent, entry.site))
@@ -98,6 +98,21 @@ class _Importer:
                 self._upload_file(Upload(segment_id, add.size, add.agent, add.site))
             else:
                 result.unsaved_count += 1
+
+    def report_abandoned_prunes(self) -> None:
+        """Name the listed segments that the disk has pruned. A removed hub is not trusted to delete anything itself."""
+        self._show_progress("Looking for prunes that the network lacks")
+        for page in iterate_pages(self._hub.call, ListSegments()):
+            if (disk := self._look_up([entry.id for entry in page.segments])) is not None:
+                message = "The disk's catalog has pruned it, but the network lists it. Prune it again by its ID."
+                self.result.errors.update(dict.fromkeys(disk.prunes, message))
+
+    def _find_intact_ids(self, segment_ids: list[str]) -> set[str]:
+        results: dict[str, bool] = {}
+        while remaining_ids := [segment_id for segment_id in segment_ids if segment_id not in results]:
+            self._show_progress(f"Hashing the hubs' copies: {self.result.present_count + len(results):,} checked")
+            results |= self._hub.call(VerifyCopies(remaining_ids))
+        return {segment_id for segment_id, is_intact in results.items() if is_intact}
 
     def _look_up(self, segment_ids: list[str]) -> Lookup | None:
         try:

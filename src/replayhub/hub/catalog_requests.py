@@ -3,11 +3,13 @@
 from replayhub.catalog.records import Dot, Kind
 from replayhub.catalog.vectors import covers
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.catch_up import catch_up_with_members
 from replayhub.hub.sync import HubSync
 from replayhub.node import audit
 from replayhub.node.base import Node, parse_page_token
 from replayhub.transport.messages.admin import (
     AuditCatalog,
+    CatchUpCatalog,
     CheckPage,
     GetPrunePropagation,
     LookUpSegments,
@@ -36,6 +38,9 @@ class CatalogRequests:
         lookup = self._catalog.look_up(request.ids)
         entries = [SegmentEntry.from_add(next(iter(adds.values()))) for adds in lookup.adds.values()]
         return SegmentLookup(entries, list(lookup.prunes))
+
+    async def handle_catch_up(self, _principal: Principal, _request: CatchUpCatalog) -> list[str]:
+        return await catch_up_with_members(self._node)
 
     async def handle_prune(self, principal: Principal, request: PruneSegments) -> Dot | None:
         # R2: this returns only once each ID has a prune in effect, which is on two hubs.

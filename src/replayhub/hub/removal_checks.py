@@ -22,7 +22,7 @@ ABANDON_REMEDY = "Nothing was changed. Start the hubs that are down, or pass --a
 
 def get_replica_capacity(hub: HubStatus, *, may_prune: bool) -> float:
     """Return how many bytes of replicas `hub` can hold. With `may_prune`, a cap that its disk can hold is no limit."""
-    disk_bytes = hub.replica_bytes + max(0, hub.free_bytes + hub.cache_bytes - CATALOG_RESERVE_BYTES)
+    disk_bytes = hub.replica_bytes + max(0, hub.free_bytes + hub.reclaimable_cache_bytes - CATALOG_RESERVE_BYTES)
     if hub.storage_cap is None or hub.storage_cap > disk_bytes:
         return disk_bytes
     return math.inf if may_prune else hub.storage_cap
