@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+from unittest.mock import AsyncMock
 
 import pytest
 
 from replayhub.catalog.settings import HubMember
-from replayhub.errors import ConflictError, UnavailableError
-from replayhub.transport.messages.admin import CancelDrain, CountCopies, RemoveHub
+from replayhub.errors import ConflictError, OverloadedError, UnavailableError
+from replayhub.hub.survey import Surveyor
+from replayhub.transport.messages.admin import CancelDrain, CatchUpCatalog, CountCopies, RemoveHub
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 
@@ -152,5 +154,59 @@ def test_drain_counts_a_cache_as_space_only_on_the_disk_of_the_replicas(shares_d
 
         with contextlib.nullcontext() if shares_disk else pytest.raises(ConflictError, match="do not fit"):
             await world.create_channel(leaving).call(RemoveHub(leaving.name))
+
+    run_script(run_scenario)
+
+
+def test_hub_skips_no_peer_while_its_own_record_is_pending():
+    async def run_scenario(world):
+        hub, peer = world.hubs
+        world.partition_machines([peer])
+        channel = world.create_channel(hub)
+        assert await channel.call(CatchUpCatalog(), 30) == []
+
+        with pytest.raises(UnavailableError, match="No second hub stored"):
+            await channel.call(CancelDrain(), 30)
+
+        assert await channel.call(CatchUpCatalog(), 30) == [peer.name]
+
+    run_script(run_scenario, hub_count=2)
+
+
+def test_replica_on_a_leaving_hub_counts_as_another_copy(monkeypatch):
+    async def run_scenario(world):
+        (segment_id,) = await world.save_segments(1)
+        await asyncio.sleep(25)
+        dead, leaving = holders = world.list_holders(segment_id)
+        await world.create_channel(leaving).call(RemoveHub(leaving.name))
+        dead.crash()
+        await asyncio.sleep(10)
+        assert world.list_holders(segment_id) == holders
+
+        await world.create_channel(leaving).call(RemoveHub(dead.name, is_dead=True), 30)
+
+        assert get_member_state(leaving, dead) == "removed"
+
+    monkeypatch.setattr(Surveyor, "request_acquisitions", AsyncMock())
+    run_script(run_scenario, hub_count=4)
+
+
+def test_hashing_continues_over_several_requests(monkeypatch):
+    async def run_scenario(world):
+        await world.save_segments(20)
+        await asyncio.sleep(25)
+        hub, _, dead = world.hubs
+        dead.crash()
+        await asyncio.sleep(10)
+        monkeypatch.setattr("replayhub.hub.removal_checks.SCAN_STEP_SECONDS", 0)
+        monkeypatch.setattr("replayhub.hub.survey.HASH_BATCH_BYTES", 1)
+        channel, request = world.create_channel(hub), RemoveHub(dead.name, is_dead=True)
+
+        for _ in range(len(dead.disk.durable.names) - 1):
+            with pytest.raises(OverloadedError, match="checked so far"):
+                await channel.call(request, 30)
+        await channel.call(request, 30)
+
+        assert get_member_state(hub, dead) == "removed"
 
     run_script(run_scenario)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from replayhub.catalog.settings import HubMember
+from replayhub.catalog.vectors import covers
 from replayhub.hub.removal_syncs import list_synced_removals
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
@@ -17,6 +18,7 @@ async def catch_up_with_members(node: Node, may_skip: Callable[[str], bool] = la
     records. A hub that is not ready may have lost its copy, so it counts as absent. That includes `node`.
     """
     exchange_counts: dict[HubLink, int] = {}
+    pending_heads = dict(node.catalog.pending_heads)  # These records may be in effect at a peer already.
 
     def list_missing_names() -> list[str]:
         nonlocal exchange_counts
@@ -25,6 +27,8 @@ async def catch_up_with_members(node: Node, may_skip: Callable[[str], bool] = la
         names = [link.name for link, count in exchange_counts.items() if not link.has_ready_sync_after(count)]
         if not node.is_ready:
             return sorted([node.name, *names])
+        if not covers(node.catalog.vector.heads, pending_heads):
+            return names or [node.name]
         return [] if len(names) == 1 and may_skip(names[0]) and not _may_hold_only_copies(node, names[0]) else names
 
     await node.links.changed.wait_until(lambda: not list_missing_names(), SYNC_TIMEOUT_SECONDS)
