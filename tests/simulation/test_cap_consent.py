@@ -1,7 +1,6 @@
 """No combination of cap and member changes prunes without the operator's consent (R10)."""
 
 import asyncio
-import dataclasses
 import itertools
 
 import msgspec
@@ -12,35 +11,12 @@ from replayhub.catalog.settings import CapConsent, HubMember, Settings, StorageC
 from replayhub.errors import ConflictError
 from replayhub.hub.capacity import compute_limit, compute_prune_limit, create_limit_record
 from replayhub.hub.hub import Hub
-from replayhub.transport.messages.admin import AddHub, ListSettings, RemoveHub
+from replayhub.transport.messages.admin import ListSettings, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
-from replayhub.transport.tokens import hash_token
+from tests.harness.caps import LARGE_CAP, SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 SEGMENT_COUNT = 60  # About 55 kB.
-LARGE_CAP = {"storage_cap": 100_000, "allow_shrink": False}
-SMALL_CAP = {"storage_cap": 10_000, "allow_shrink": False}
-
-
-@pytest.fixture
-def hub_options(monkeypatch):
-    """`HubOptions` fields by hub name, which apply from the hub's next start."""
-    overrides = {}
-
-    def create_hub(environment, options):
-        return Hub(environment, dataclasses.replace(options, **overrides.get(options.name, LARGE_CAP)))
-
-    monkeypatch.setattr("tests.simulation.world.Hub", create_hub)
-    return overrides
-
-
-async def restart_hubs(hubs, hub_options, options):
-    for hub in hubs:
-        hub_options[hub.name] = options
-        hub.crash()
-    for hub in hubs:
-        hub.start()
-    await asyncio.sleep(20)
 
 
 @pytest.mark.parametrize("seed", range(2))
@@ -113,33 +89,6 @@ def test_partitioned_hubs_that_list_no_segment_give_no_consent_to_a_lower_cap(hu
         assert world.hubs[0].node.retention.get_status().unconsented_hubs == [hub.name for hub in world.hubs[2:]]
 
     run_script(run_scenario, hub_count=4)
-
-
-def get_limit(hub):
-    return hub.node.retention.get_status().limit_bytes
-
-
-async def add_hub(world, name):
-    """Return the machine of a new member, which is not started."""
-    await world.create_channel(world.hubs[0]).call(AddHub(name, f"https://{name}", hash_token(name)))
-    machine = world.create_hub(name, await world.create_channel(world.hubs[0]).call(ListSettings()))
-    machine.disk.is_stale = True
-    return machine
-
-
-async def remove_dead_hub(world, hub, **options):
-    world.oracle.has_unrepaired_loss = True
-    world.destroy_machine(hub)
-    await asyncio.sleep(10)
-    await world.create_channel(world.hubs[0]).call(RemoveHub(hub.name, is_dead=True, **options))
-    await asyncio.sleep(10)
-
-
-async def save_at_site(world, site, count):
-    uploads = [world.create_upload(len(world.oracle.payloads)) for _ in range(count)]
-    for upload in uploads:
-        await world.publish_segment(upload, site)
-    await world.wait_until(lambda: world.oracle.saved_ids >= {upload.id for upload in uploads})
 
 
 def test_first_cap_of_partitioned_hubs_that_list_no_segment_has_no_consent(hub_options):

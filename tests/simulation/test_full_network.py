@@ -1,6 +1,16 @@
 """A network at its storage limit keeps saving, and can exchange a hub without a prune (R10)."""
 
+import asyncio
+import contextlib
+
+import numpy as np
+import pytest
+
+from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.admin import RemoveHub
+from replayhub.transport.messages.base import Upload
+from tests.harness.caps import LARGE_CAP, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 
@@ -16,3 +26,87 @@ def test_drain_that_keeps_the_limit_needs_no_consent():
         assert list_segment_ids(hub) == set(segment_ids)
 
     run_script(run_scenario, storage_cap=100_000)
+
+
+def set_caps(hub_options, *caps):
+    hub_options.update({f"hub-{index}": LARGE_CAP | {"storage_cap": cap} for index, cap in enumerate(caps)})
+
+
+async def upload_until_saved(world, upload):
+    async with asyncio.timeout(30):
+        while True:
+            with contextlib.suppress(StorageFullError, UnavailableError):
+                return await world.create_channel(world.hubs[0], "site-0").put_segment(
+                    upload, world.read_chunks(upload)
+                )
+            await asyncio.sleep(0.2)
+
+
+def count_stored_bytes(hub):
+    return sum(len(inode.data) for volume in (hub.disk.durable, hub.disk.cache) for inode in volume.names.values())
+
+
+def test_survivors_with_unequal_caps_restore_two_copies_and_keep_saving(hub_options):
+    async def run_scenario(world):
+        await world.save_segments(48)
+        await remove_dead_hub(world, world.hubs[3])
+        await save_at_site(world, world.sites[0], 10)
+        await world.wait_until_settled()
+        await world._wait_until_idle()
+
+    set_caps(hub_options, 50_000, 25_000, 25_000, 50_000)
+    run_script(run_scenario, hub_count=4)
+
+
+def test_hub_above_its_new_cap_moves_only_the_excess_to_other_hubs(hub_options):
+    async def run_scenario(world):
+        segment_ids = await world.save_segments(40)
+        await restart_hubs(world.hubs[2:], hub_options, LARGE_CAP | {"storage_cap": 10_000})
+
+        assert 7000 < world.hubs[2].node.replicas.index.get_stored_bytes() <= 10_000
+        await world.wait_until_settled()
+        await world._wait_until_idle()
+        assert list_segment_ids(world.hubs[2]) == set(segment_ids)
+
+    set_caps(hub_options, None, None, None)
+    run_script(run_scenario)
+
+
+def test_repair_does_not_take_a_hub_above_its_cap(hub_options):
+    async def run_scenario(world):
+        await world.save_segments(60)
+        await restart_hubs(world.hubs[:1], hub_options, LARGE_CAP | {"storage_cap": 33_000})
+        usages = []
+        world.hubs[0].process.after_step = lambda: usages.append(count_stored_bytes(world.hubs[0]))
+        await remove_dead_hub(world, world.hubs[3])
+        await world.wait_until_settled()
+        assert 31_000 < max(usages) <= 33_000
+
+    set_caps(hub_options, None, None, None, None)
+    run_script(run_scenario, hub_count=4)
+
+
+@pytest.mark.parametrize("sizes", [[9900] * 12, [15_000] * 9, [40_000] * 4, [2000] * 42 + [30_000]])
+def test_segments_that_exceed_the_transit_space_are_saved(sizes):
+    async def run_scenario(world):
+        for index, size in enumerate(sizes):
+            segment = encode_segment({"rows": np.full(size, index, np.uint8)}, "liver")
+            world.oracle.payloads[segment.id] = b"".join(segment.buffers)
+            await upload_until_saved(world, Upload(segment.id, segment.size, "producer"))
+        assert world.oracle.pruned_ids
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The limit exceeds what very unequal survivors hold twice."
+)
+def test_very_unequal_caps_keep_two_copies_after_the_loss_of_a_large_hub(hub_options):
+    async def run_scenario(world):
+        await world.save_segments(20)
+        await remove_dead_hub(world, world.hubs[2])
+        await asyncio.sleep(20)
+        return world.oracle.get_lowest_copy_count()
+
+    set_caps(hub_options, 100_000, 10_000, 100_000)
+    assert run_script(run_scenario) == 2

@@ -21,7 +21,7 @@ def run_simulator(environment, *options):
     return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
 
 
-@pytest.mark.parametrize("seed", range(140))
+@pytest.mark.parametrize("seed", range(200))
 def test_promises_hold_under_faults(seed, caplog):
     caplog.set_level(logging.CRITICAL)
     counts = run_simulation(seed)

@@ -138,7 +138,7 @@ class World:
         await self._wait_until(functools.partial(self._find_unlisted, set(self.oracle.saved_ids)), CONVERGENCE_SECONDS)
         await asyncio.gather(*workloads)
         await self._wait_until(find_stalled_changes, REPAIR_SECONDS)  # A pending removal may have taken effect.
-        if operator.restore_capacity():
+        if operator.consent_to_first_caps() or operator.restore_capacity():
             await self._wait_until(functools.partial(self._find_unlisted, set()), CONVERGENCE_SECONDS)
         if self.generator.random() < 0.5:
             await self._check_partial_connectivity()
@@ -160,19 +160,27 @@ class World:
         def list_peers(machine):
             return [hub for hub in self.hubs if hub is not machine and (machine.name, hub.name) not in cut_pairs]
 
-        await self._save_new_segments([agent for agent in self.agents if any(map(list_peers, list_peers(agent.site)))])
+        def can_save(agent, size):
+            """No outage causes a prune, so a site waits for the heal if it reaches no pair of hubs with space."""
+            full = [hub for hub in self.hubs if hub.node and hub.node.replicas.get_bytes_under_cap() in range(size)]
+            return any(
+                peer not in full for hub in list_peers(agent.site) if hub not in full for peer in list_peers(hub)
+            )
+
+        await self._save_new_segments([agent for agent in self.agents if can_save(agent, 0)], can_save)
         await self._wait_until_idle()
         cut_pairs.clear()
         self.log("the partition has healed")
 
-    async def _save_new_segments(self, agents):
+    async def _save_new_segments(self, agents, can_save=lambda _agent, _size: True):
         publishers = {agent.create_segment(): agent for agent in agents}
         for segment_id, agent in publishers.items():
             self.client_process.start_task(agent.publish_until_queued(segment_id))
 
         def find_unsaved():
             for segment_id in sorted(publishers.keys() - self.oracle.saved_ids - self.oracle.pruned_ids):
-                yield f"Liveness: {segment_id} of {publishers[segment_id].name} is not saved"
+                if can_save(publishers[segment_id], len(self.oracle.payloads[segment_id])):
+                    yield f"Liveness: {segment_id} of {publishers[segment_id].name} is not saved"
 
         await self._wait_until(find_unsaved, REPAIR_SECONDS)
 

@@ -14,6 +14,7 @@ from replayhub.node.placement import COPY_COUNT, get_cap_bytes
 from replayhub.units import format_size
 
 TRANSIT_FRACTION = 0.1
+LARGE_SEGMENT_FRACTION = 0.75 * TRANSIT_FRACTION  # Of a cap: the transit space that the prune tolerance leaves.
 EFFICIENT_PRUNE_SIZE = 256  # A record of this many IDs spans several database pages, so little of them is wasted.
 
 Caps = Mapping[str, int | None]

@@ -25,6 +25,7 @@ from replayhub.hub.disk_states import DiskStates, ProgressFilter
 from replayhub.hub.download_rate import DownloadRateController
 from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
+from replayhub.hub.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
 from replayhub.hub.pass_monitor import PassMonitor
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.record_ties import TieBreaker
@@ -94,6 +95,7 @@ class Hub(Node):
         self.evictor = Evictor(self.replicas, self.surveyor)
         self.upload_completer = UploadCompleter(self.catalog, self.replicas, self.surveyor, self.author)
         self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.evictor, self.upload_completer)
+        self.offloader = Offloader(self, self.replicas, self.surveyor, self.uploads)
         self.restorer = Restorer(self, self.replicas, self.surveyor, self.moves)
         self.scrubber = Scrubber(
             environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
@@ -105,7 +107,7 @@ class Hub(Node):
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.reports = SiteReports(self, self.author)
         self.retention = retention.Retention(
-            self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
+            self, self.author, self.reports, self.uploads, options.storage_cap, allow_shrink=options.allow_shrink
         )
         self.membership = membership.Membership(self, self.author, self.replicas, self.sync, self.surveyor)
         create_pool = functools.partial(AdmissionPool, generator=environment.random)
@@ -190,6 +192,7 @@ class Hub(Node):
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
             repeat_forever(self.membership.advance_departures, membership.DRAIN_CHECK_INTERVAL_SECONDS),
             repeat_forever(self.cache_filler.trim_cache),
+            repeat_forever(self.offloader.offload_next_batch, OFFLOAD_INTERVAL_SECONDS),
             repeat_forever(self.retention.enforce_cap, retention.CHECK_INTERVAL_SECONDS),
         ]
 

@@ -79,7 +79,10 @@ class Repairer:
         for replica in replicas:
             ranking, is_listed = placement.rank_hubs(replica.id), replica.id in listed
             holders, retiring = survey.holders[replica.id] | own_copy, survey.retiring[replica.id]
-            hubs = HubAvailability(holders, retiring, survey.find_accepting(replica), awaited, survey.are_connected)
+            accepting, offloading = survey.find_accepting(replica), survey.offloading[replica.id]
+            hubs = HubAvailability(
+                holders, retiring, accepting, awaited, survey.are_connected, survey.congested, offloading
+            )
             plan = plan_repair(own_name, ranking, replica.partner, hubs)
             # A first upload sends its own second copy. A saved segment must not wait for a duplicate, which may stall.
             if is_listed or replica.id not in self._node.durable_files.incoming_ids:

@@ -14,6 +14,8 @@ class HubAvailability(NamedTuple):
     accepting: Set[str]  # Have space for the segment, and have not failed to obtain it.
     awaited: Set[str]  # Did not answer, but have been away for less than `repair_delay`.
     are_connected: Callable[[str, str], bool]  # Whether each of two hubs that answered can dial the other.
+    congested: Set[str] = frozenset()  # Are near their caps, so they take a missing copy but no move.
+    offloading: Set[str] = frozenset()  # Holders that need the space of their copy.
 
 
 class RepairPlan(NamedTuple):
@@ -28,7 +30,8 @@ def plan_repair(own_name: str, ranking: Sequence[str], last_partner: str, hubs: 
     holders, homes = hubs.holders, ranking[:COPY_COUNT]
     # An acquirer must be able to dial this hub: to download the segment, and to see later that its copy is needed.
     accepting = {name for name in hubs.accepting if hubs.are_connected(own_name, name)}
-    eligible = holders | accepting | hubs.awaited
+    ranking = sorted(ranking, key=lambda name: name in hubs.offloading)
+    eligible = holders | (accepting - hubs.congested) | (set() if hubs.offloading else hubs.awaited)
     targets = [name for name in ranking if name in eligible][:COPY_COUNT]  # The homes, with substitutes for full ones.
     if len(targets) == COPY_COUNT and holders >= set(targets):
         if own_name in targets:

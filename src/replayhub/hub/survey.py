@@ -45,6 +45,8 @@ class Survey:
         self.is_complete = not silent_names and all(hub.is_ready for hub in self.states.values())
         self.holders = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.held_ids)
         self.retiring = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.retiring_ids)
+        self.offloading = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.offloading_ids)
+        self.congested = {name for name, answer in answers.items() if answer.is_congested}
         self._caching = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.cached_ids)
         self._failing = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.failed_ids)
         self._answers = answers
@@ -78,6 +80,8 @@ class Survey:
 
 class Surveyor:
     def __init__(self, node: Node, replicas: ReplicaStore, moves: MoveQueue, get_state: Callable[[], HubState]) -> None:
+        self.is_congested = False  # `Offloader` sets this and `offloading_ids`.
+        self.offloading_ids: set[str] = set()
         self._node = node
         self._moves = moves
         self._replicas = replicas
@@ -111,6 +115,8 @@ class Surveyor:
             cached_ids=[segment_id for segment_id in segment_ids if segment_id in self._node.cache],
             failed_ids=segment_ids if self._replicas.is_disk_stalled else failed_ids,
             spare_bytes=self._replicas.get_spare_bytes(),
+            is_congested=self.is_congested,
+            offloading_ids=[segment_id for segment_id in segment_ids if segment_id in self.offloading_ids],
             unreachable_hubs=[link.name for link in self._node.links if not link.is_up],
         )
 

@@ -5,8 +5,8 @@ from collections.abc import AsyncIterable, AsyncIterator
 
 import msgspec
 
-from replayhub.concurrency import gather_all
-from replayhub.errors import UnavailableError
+from replayhub.concurrency import gather_all, get_time
+from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replicas import ReplicaStore
@@ -20,6 +20,8 @@ from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload, UploadResult
 
+REFUSAL_LIFETIME_SECONDS = 60.0
+
 
 class UploadReceiver:
     def __init__(self, node: Node, replicas: ReplicaStore, author: RecordAuthor, moves: MoveQueue) -> None:
@@ -27,7 +29,22 @@ class UploadReceiver:
         self._replicas = replicas
         self._author = author
         self._moves = moves
+        self._refusal: tuple[Upload, float] | None = None
         self._throughput = ThroughputMonitor(prior=node.throughput)  # Cache fills use the other direction of the link.
+
+    def get_refused_bytes(self) -> int:
+        """Return the size of the largest unsaved upload that this hub has recently refused for its cap, or 0."""
+        if self._refusal is None or get_time() - self._refusal[1] > REFUSAL_LIFETIME_SECONDS:
+            return 0
+        known = self._node.catalog.look_up([self._refusal[0].id])
+        return 0 if known.adds or known.prunes else self._refusal[0].size
+
+    def _record_refusal(self, upload: Upload) -> None:
+        spare_bytes = self._replicas.get_bytes_under_cap()
+        if spare_bytes is not None and upload.size >= self.get_refused_bytes():
+            fits_empty_hub = upload.size <= spare_bytes + self._replicas.index.get_stored_bytes()
+            if fits_empty_hub and upload.size > spare_bytes:
+                self._refusal = upload, get_time()
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
@@ -57,9 +74,13 @@ class UploadReceiver:
 
     @contextlib.asynccontextmanager
     async def _create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
-        async with self._replicas.create_incoming(upload) as incoming:
-            with self._moves.prioritize_upload():
-                yield incoming
+        try:
+            async with self._replicas.create_incoming(upload) as incoming:
+                with self._moves.prioritize_upload():
+                    yield incoming
+        except StorageFullError:
+            self._record_refusal(upload)
+            raise
 
     async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
         second_copy = msgspec.structs.replace(upload, is_replica=True)

@@ -22,6 +22,8 @@ class Holdings(msgspec.Struct):
     failed_ids: list[str] = []  # Replicas that the hub has repeatedly failed to obtain.
     spare_bytes: int = 2**63 - 1
     unreachable_hubs: list[str] = []
+    is_congested: bool = False  # The hub is near its cap, and takes no segment that has two copies.
+    offloading_ids: list[str] = []  # Replicas that should move to another hub, because this one is at its cap.
 
 
 class SurveyReplicas(Request[Holdings]):
