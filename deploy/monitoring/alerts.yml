@@ -58,7 +58,7 @@ groups:
           summary: "The disk of {{ $labels.node }} is full in {{ $value | humanizeDuration }}."
           remedy: "Add disk space or a hub, set storage_cap, or prune."
       - alert: ReplayhubDiskFull
-        expr: max by (node) (replayhub_free_bytes) < 500e6
+        expr: max by (node) (replayhub_free_bytes) < 500e6 or max by (node) (replayhub_catalog_free_bytes) < 500e6
         for: 5m
         labels: {severity: critical}
         annotations:

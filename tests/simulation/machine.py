@@ -15,7 +15,7 @@ from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.catalog.page_checksums import open_connection
 from replayhub.concurrency import defer_cancellation
 from replayhub.node.environment import Environment
-from tests.simulation.disk import Disk, SimulatedVolume
+from tests.simulation.disk import FREE_BYTES, Disk, SimulatedVolume
 from tests.simulation.loop import Process
 from tests.simulation.network import SimulatedChannel
 
@@ -136,6 +136,7 @@ class Machine:
             database=self._database,
             durable_volume=SimulatedVolume(disk, disk.durable, generator, report_removal),
             cache_volume=SimulatedVolume(disk, disk.cache, generator),
+            get_catalog_free_bytes=lambda: FREE_BYTES,
             is_disk_stale=disk.is_stale,
             run_blocking=run_blocking,
             create_channel=functools.partial(SimulatedChannel, world, process, self.name),

@@ -9,7 +9,6 @@ import msgspec
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.health import (
     LOSS_REMEDY,
-    MIN_FREE_BYTES,
     SLOW_LINK_REMEDY,
     collect_status,
     describe_incomplete_count,
@@ -17,6 +16,7 @@ from replayhub.client.health import (
     describe_losses,
     describe_single_copies,
     describe_storage_faults,
+    find_disk_problems,
 )
 from replayhub.client.network import NetworkClient, describe_state
 from replayhub.client.saving_checks import find_outbox_problems, find_saving_problems
@@ -156,8 +156,9 @@ def _check_disk(node: HubStatus | SiteStatus) -> Finding:
         remedy = "Add disk space, or lower outbox_size."
         is_low = (node.outbox_capacity_bytes or 0) > node.free_bytes + node.cache_bytes + node.outbox_bytes
         detail += " The disk would fill before the outbox does." if is_low else ""
-    level: Level = "error" if node.free_bytes < MIN_FREE_BYTES else "warning" if is_low else "ok"
-    return Finding(level, "disk", node.name, detail, remedy)
+    if problem := next(find_disk_problems(node), None):
+        return Finding("error", "disk", node.name, problem, remedy)
+    return Finding("warning" if is_low else "ok", "disk", node.name, detail, remedy)
 
 
 def _check_site(site: SiteStatus) -> Iterator[Finding]:

@@ -46,7 +46,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     latest = {report.status.name: report for report in reports if get_state(report.status.name) == "active"}
     site_names = sorted({*client.settings.list_site_names(), *latest})
     problems = _list_replication_problems(outcomes)
-    problems += [problem for hub in hubs.values() for problem in _find_disk_problems(hub)]
+    problems += [problem for hub in hubs.values() for problem in find_disk_problems(hub)]
     problems += [_describe_unlisted(hub) for hub in hubs.values() if hub.unlisted_count]
     problems += _find_cap_problems(hubs)
     problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]
@@ -132,9 +132,11 @@ def _find_cap_problems(hubs: dict[str, HubStatus]) -> Iterator[str]:
         )
 
 
-def _find_disk_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
+def find_disk_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
     if node.free_bytes < MIN_FREE_BYTES:
         yield f"{node.name} has only {format_size(node.free_bytes)} of free disk space."
+    elif node.catalog_free_bytes is not None and node.catalog_free_bytes < MIN_FREE_BYTES:
+        yield f"{node.name} has only {format_size(node.catalog_free_bytes)} of free disk space for its catalog."
 
 
 def _find_hub_problems(hub: HubStatus, running_names: set[str]) -> Iterator[str]:
@@ -157,7 +159,7 @@ def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
         yield f"{site.name} last reported {format_duration(now - report.time)} ago."
         return
     yield from _find_node_problems(site)
-    yield from _find_disk_problems(site)
+    yield from find_disk_problems(site)
     yield from map(str, find_outbox_problems(site))
     if site.mirror_error:
         yield f"{site.name} cannot mirror its cursors. {site.mirror_error}"

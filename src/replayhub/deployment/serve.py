@@ -232,6 +232,7 @@ class _NodeProcess:
                 database=database,
                 durable_volume=durable_volume,
                 cache_volume=cache_volume,
+                get_catalog_free_bytes=data.get_free_bytes,
                 is_disk_stale=data.marker.is_stale(database.commit_count),
                 run_blocking=run_in_thread,
                 create_channel=self._dialer.create_channel,

@@ -11,7 +11,8 @@ DESCRIPTIONS = {
     "segment_bytes": "Size of the live segments in the node's catalog.",
     "damaged_rows": "Catalog rows that await repair.",
     "cache_bytes": "Size of the cache.",
-    "free_bytes": "Free space on the data disk.",
+    "free_bytes": "Free space on the disk of the segments.",
+    "catalog_free_bytes": "Free space on the disk of the catalog.",
     "output_bytes_per_second": "The network's mean output over a day; for a site, the part that it prefetches.",
     "credential_expiry_timestamp_seconds": "When the node's credentials expire unless they are renewed.",
     "link_up": "1 if the node's latest exchange with the hub succeeded.",
@@ -80,6 +81,7 @@ def _get_common_values(node: NodeStatus) -> dict[str, float | None]:
         "damaged_rows": node.damaged_row_count,
         "cache_bytes": node.cache_bytes,
         "free_bytes": node.free_bytes,
+        "catalog_free_bytes": node.catalog_free_bytes,
         "output_bytes_per_second": node.output_bytes_per_second,
         "credential_expiry_timestamp_seconds": node.credential_expiry_time,
     }

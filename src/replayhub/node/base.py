@@ -220,5 +220,6 @@ class Node(abc.ABC):
             "damaged_row_count": len(self.catalog.damaged_positions),
             "cache_bytes": self.cache.used_bytes,
             "free_bytes": self.durable_files.volume.get_free_bytes(),
+            "catalog_free_bytes": self.environment.get_catalog_free_bytes(),
             "links": [LinkStatus(link.name, link.url, link.is_up, link.error) for link in self.links],
         }

@@ -15,6 +15,7 @@ class Environment:
     database: Database
     durable_volume: Volume  # A hub's replicas, or a site's outbox.
     cache_volume: Volume
+    get_catalog_free_bytes: Callable[[], int]  # The database may be on another file system than both volumes.
     is_disk_stale: bool  # The data directory is empty, damaged or restored from a copy.
     run_blocking: BlockingRunner
     create_channel: Callable[[str], Channel]  # To the hub at a URL, with this node's token.

@@ -4,9 +4,11 @@ import contextlib
 import fcntl
 import io
 import os
+import shutil
 from pathlib import Path
 
 from replayhub.errors import ConfigurationError
+from replayhub.store.disk import translate_os_errors
 from replayhub.store.marker import Marker
 from replayhub.store.reserve import ReserveFile
 
@@ -48,6 +50,10 @@ class DataDirectory:
     def close(self) -> None:
         self.marker.flush()
         self._identity.close()
+
+    @translate_os_errors()
+    def get_free_bytes(self) -> int:
+        return shutil.disk_usage(self.path).free
 
     def list_inodes(self) -> list[int | None]:
         """Return a value that changes when the database or a volume is deleted or replaced."""
