@@ -16,7 +16,6 @@ that hub evicted: 267 MB/s of reads without a client.
 | A catalog record for each loss | Not built: records are permanent, and a loss can end. |
 | Each hub compares its rows with the segments whose home it is, and surveys the difference | Chosen. A page of 512 adds takes 8 ms of CPU in a catalog of 30,000, which extrapolates to 31 s for 2 million. |
 
-The census waits for all members. Otherwise an isolated hub would find that everything it lacks has no replica.
 A loss is a value of the row's `partner`, and a priority is an earlier `due`, so the table needs no migration.
 
 Zero-copy rows come first, so after a mass loss their futile transfers would starve the single copies. One survey
@@ -25,6 +24,25 @@ named 12.6 s after the first became unavailable, and a replica that was deleted 
 
 A wrong guess: that repair never read hub caches. It did whenever a hub still had a row, and that test passes on the old
 code. Hub caches were ignored when no row was left, and site caches always.
+
+## A census without events
+
+The first census ran only after a start or a change of disks, waited for all members, and restored only segments without
+any replica. A rollback that no hub detected therefore left single copies for ever, and a cached last copy could be
+evicted while the census waited for an unrelated hub. It now repeats, and rests on one fact: a segment with fewer than two
+replicas has a home without one.
+
+| A home without a row finds | It does |
+|---|---|
+| One replica, and every member is ready and answered | Obtains a copy, and reports the shortfall meanwhile. |
+| One replica otherwise | Has the holder check again. The holder knows its partner, and applies `repair_delay`. |
+| None, and no hub that answered reaches a silent one | Queues the restoration. The substitute of an absent home does so only if a hub caches the segment, or an isolated hub would queue the whole catalog. |
+| None otherwise | Surveys again later, and fails the checks meanwhile. |
+
+**Wrong guess:** that a home may simply count a silent hub as having no copy. Under cut links it then copied segments that
+had two replicas, which `test_no_replica_is_copied_or_hashed_repeatedly_under_cut_links` caught.
+
+A copy in a site's cache is not requested while both homes are down and still members.
 
 ## Ending the churn
 

@@ -44,11 +44,12 @@ Every change to an existing test from `3cfbc25` to `6710ca4` is at least as stri
 
 - **A mapped segment is only as good as the site's disk.** The kernel may read any page again after it was hashed. Only
   a copy prevents that ([cache-verification.md](cache-verification.md#a-private-copy-at-the-first-access)).
-- **ext4 with `data=journal` accepts `O_DIRECT` and reads the page cache** [4]. The flipped bit was not found there.
+- **ext4 with `data=journal` accepts `O_DIRECT` and reads the page cache** [4]. A check therefore
+  [evicts the file's pages first](bugs/k21-checks-read-page-cache.md), which leaves dirty and mapped ones.
 - **ZFS was not run.** Its `fallocate` makes a sparse file [5], so `reserve` holds no space.
 - **A restored site uploads segments that were discarded after its backup.** Holding its outbox would break P1 for the
   others. Sites now report their discards to the hubs, and the command fails unless two store them.
-- **A name that can be neither opened nor replaced** keeps its segment at one copy until the file system is repaired.
+- **A name that can be neither opened nor replaced** [needs a third hub](bugs/k33e-unusable-name.md) for its second copy.
 - **blake3 panics if it cannot start a thread** [3]. That is before anything is sent or marked as yielded.
 
 ## Sources
