@@ -88,6 +88,7 @@ def test_selectors_ignore_a_stored_add_that_no_publication_created(is_publicatio
         await store_interrupted_upload(world, hub, "site-0")
         published = Add(bytes.fromhex(upload.id), "liver", upload.size, 100, "site-0", "producer", 1.8e9)
         adds = [published, msgspec.structs.replace(published, site=site, agent=agent)]
+        world.oracle.observe_message = lambda _message: None  # It forbids the add of an earlier release.
         for add in adds if is_publication_first else reversed(adds):
             await hub.process.start_task(hub.node.author.publish_records(Kind.ADD, [add]))
         for sites, expected in [(None, ["site-0"]), (["site-0"], ["site-0"]), ([site], [])]:
