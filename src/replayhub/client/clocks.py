@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterator
 from replayhub.client.network import NetworkClient
 from replayhub.client.saving_checks import Problem
 from replayhub.errors import ConflictError
+from replayhub.node.clock import compute_time_bounds
 from replayhub.transport.messages.status import HubStatus
 from replayhub.units import format_duration
 
@@ -45,6 +46,9 @@ def compute_prune_cutoff(client: NetworkClient, until: float | None, min_age_sec
     network_time, own_time = min(hub.network_time or 0.0 for hub in hubs), time.time()
     if not network_time:
         raise ConflictError("A hub does not report the network's time. Upgrade every hub before pruning by time.")
+    # A hub's time errs late, which is safe for a new segment. A prune needs a present that errs early.
+    readings = {name: (hub.network_time or 0.0) + offset for hub in hubs for name, offset in hub.clock_offsets.items()}
+    network_time = min(network_time, compute_time_bounds(readings.values(), client.settings)[0])
     if (
         until is not None and own_time - network_time > MAX_SKEW_SECONDS
     ):  # A script may have derived it from this clock.

@@ -1,12 +1,21 @@
 """The network's time, which no minority of wrong clocks can set back."""
 
 import statistics
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
+from replayhub.catalog.settings import Settings
 from replayhub.concurrency import get_time
 from replayhub.node.links import HubLinks
 
 MAX_READING_AGE_SECONDS = 600.0
+
+
+def compute_time_bounds(readings: Collection[float], settings: Settings) -> tuple[float, float]:
+    """Return the earliest and the latest possible time, if one reading and most of the network's clocks are right."""
+    clock_count = max(len(readings), len(settings.list_members()) + len(settings.list_site_names()))
+    max_wrong_count = min((clock_count - 1) // 2, len(readings) - 1)
+    times = sorted(readings)
+    return times[-1 - max_wrong_count], times[max_wrong_count]
 
 
 class NetworkClock:
@@ -27,6 +36,11 @@ class NetworkClock:
         hub_times = self._list_hub_times()
         all_times = [*hub_times, *self.get_site_times().values()]
         return max(statistics.median_high(all_times), statistics.median_low(hub_times))
+
+    def get_save_time(self, settings: Settings) -> float:
+        """Return the time for an add. In a partition, a minority of slow clocks can be most of those that are heard."""
+        _, latest_time = compute_time_bounds([*self._list_hub_times(), *self.get_site_times().values()], settings)
+        return max(self.get_time(), latest_time)
 
     def get_site_times(self) -> dict[str, float]:
         now, readings = get_time(), self._site_readings.items()
