@@ -9,11 +9,18 @@ from tests.harness.node import CLOCK_SKEW_DIRECTORY
 OFFSET_SECONDS = 20 * 86_400
 
 
+def start_nodes(nodes):
+    for node in nodes:
+        node.start()
+    for node in nodes:
+        node.wait_until_ready()
+
+
 def test_slow_clocks_that_are_most_of_those_heard_set_no_segment_time(create_network):
     network, start_time = create_network(2, 3), time.time()
     for name in ("hub-1", "site-1"):
         network.nodes[name].set_clock_offset(-OFFSET_SECONDS)
-    network.start_nodes([*network.hubs, network.sites[0]])
+    start_nodes([*network.hubs, network.sites[0]])
     wait_until(lambda: all("site-1" in hub.get_status().clock_offsets for hub in network.hubs))
     publish_saved(network.open_agent("writer"))
     (entry,) = wait_until(lambda: network.hubs[0].channel.call(ListSegments()).segments)
@@ -26,7 +33,7 @@ def test_fast_clock_that_is_half_of_those_heard_prunes_nothing(start_network, mo
     for node in network.nodes.values():
         node.kill()
     network.hubs[0].set_clock_offset(OFFSET_SECONDS)
-    network.start_nodes(network.hubs)
+    start_nodes(network.hubs)
     monkeypatch.setenv("PYTHONPATH", str(CLOCK_SKEW_DIRECTORY), prepend=":")
     monkeypatch.setenv("CLOCK_OFFSET_SECONDS", str(OFFSET_SECONDS))  # The command runs on the host of that hub.
     network.run_admin_cli("prune", "--older-than", "7d", "--reason", "old", "--yes")
