@@ -221,6 +221,7 @@ def test_repeated_publications_keep_the_first_agent_and_bounded_records(run_scen
         for _ in range(MAX_REPEAT_COUNT + 5):
             await scenario.publish_segment("second")
         assert len(scenario.site.disk.durable.metadata) == 1 + MAX_REPEAT_COUNT
+        await scenario.restart_site()
         assert await scenario.resume_uploads() == "producer"
 
     run_scenario(script)
@@ -277,5 +278,18 @@ def test_repair_copy_that_an_earlier_release_queued_needs_no_prune(run_scenario)
         await scenario.restart_site()
         result = await scenario.call(DiscardOutbox([upload.id]))
         assert (result.discarded_ids, result.needs_prune_ids) == ([upload.id], [])
+
+    run_scenario(script)
+
+
+def test_removal_after_a_recovery_fences_the_agent(run_scenario):
+    async def script(scenario):
+        await scenario.call(OpenAgent("learner", "old-session"))
+        backup = scenario.take_backup()
+        await scenario.restore_site(backup, backup)
+        await scenario.call(RemoveAgent("learner"))
+        with pytest.raises(AgentFencedError):
+            await scenario.call(OpenAgent("learner", "next-session", previous_session="old-session"))
+        await scenario.call(OpenAgent("learner", "new-process"))
 
     run_scenario(script)

@@ -10,6 +10,7 @@ from replayhub.catalog.database import ID_IN_LIST, Database, encode_list
 from replayhub.catalog.settings import HubMember, Settings
 from replayhub.deployment.config import NodeIdentity
 from replayhub.errors import ConfigurationError, StorageFullError
+from replayhub.names import NAME_PATTERN
 from replayhub.node.base import Node
 from replayhub.store.atomic_write import write_file_atomically
 from replayhub.store.disk import translate_os_errors
@@ -19,21 +20,35 @@ from replayhub.store.volume import SHARDS
 class Ownership:
     def __init__(self, data_path: Path, identity: NodeIdentity) -> None:
         self._data_path = data_path
+        self._identity = identity
         self._owner = f"{identity.name} of network {identity.network_id}"
         self._is_hub = Settings(identity.settings).get(HubMember, identity.name) is not None
         self._volume_paths = [data_path / "segments", data_path / "cache"]
 
-    def refuse_data(self, owner: str, path: Path | None = None) -> NoReturn:
+    def refuse_data(self, owner: str, path: Path | None = None, remedy: str = "") -> NoReturn:
         raise ConfigurationError(
             f"{path or self._data_path} belongs to {owner}, not to {self._owner}. Put this node's own data there. "
-            "If that is lost, move this away and start with --rebuild."
+            f"{remedy}If that is lost, move this away and start with --rebuild."
         )
 
     def check_volumes(self) -> None:
         for path in self._volume_paths:
             with contextlib.suppress(FileNotFoundError):
                 if (owner := (path / "owner").read_text(errors="replace").strip()) != self._owner:
-                    self.refuse_data(f"{owner!r:.200}", path)
+                    self._repair_or_refuse(path, owner)
+
+    def _repair_or_refuse(self, path: Path, owner: str) -> None:
+        """Network IDs are random, so one that has most digits of this network's is a damaged copy of it."""
+        name, separator, network_id = owner.partition(" of network ")
+        has_name = bool(separator and NAME_PATTERN.match(name))
+        equal_count = sum(map(str.__eq__, network_id, self._identity.network_id))
+        if has_name and (name != self._identity.name or equal_count < 0.75 * len(self._identity.network_id)):
+            self.refuse_data(f"{owner!r:.200}", path, "If only its file 'owner' is damaged, correct that. ")
+        if has_name:
+            with contextlib.suppress(StorageFullError), translate_os_errors():
+                write_file_atomically(path / "owner", f"{self._owner}\n".encode(), 0o640)
+        else:  # It names no node, so `check_unowned_segments` decides.
+            (path / "owner").unlink()
 
     def check_database(self, database: Database) -> None:
         if (owner := database.get_value("owner", str)) and owner != self._owner:

@@ -69,6 +69,10 @@ class CursorStore:
             cursor = replace(cursor, handed=cursor.handed | DotSet.deserialize(handed), fenced_session_ids=fenced_ids)
         return cursor
 
+    def is_removed(self, agent_name: str) -> bool:
+        sql = "SELECT 1 FROM removed_agents WHERE agent = ?"
+        return agent_name not in self.by_agent and bool(self._database.query(sql, agent_name))
+
     async def remove(self, cursor: Cursor) -> None:
         """R14: `handed` outlives the cursor, so a later use of the name gets nothing twice as unseen."""
 

@@ -107,7 +107,9 @@ class Sessions:
         fenced_ids = cursor.fenced_session_ids
         if cursor.session and request.previous_session:
             self._check_not_fenced(cursor, request.previous_session)
-        was_removed = request.agent not in self._cursors.by_agent and request.previous_session in fenced_ids
+        was_removed = request.previous_session is not None and self._cursors.is_removed(request.agent)
+        if was_removed and request.previous_session not in fenced_ids:  # A recovery forgets sessions.
+            self._node.check_ready()  # After a rollback, an unknown session may be later than the removal.
         if request.session in fenced_ids or was_removed:
             raise self._create_fenced_error(request.agent)
         if request.checkpoint:

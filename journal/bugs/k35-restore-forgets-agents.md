@@ -1,0 +1,8 @@
+# K35: a restore lost the agent of a segment, and brought a removed agent back
+
+- **Found by** a model that read the documents and the journal.
+- **Symptom:** carried-over segments were saved as `unknown`, and a removed agent was listed again.
+- **Cause:** only the database named agents, and a recovery kept every cursor of its backup.
+- **Fix:** the publication's record names the agent. A recovery removes agents that a later report omits.
+- **Test:** `tests/safety/test_discard_order.py::test_every_combination_of_backups`, `test_removed_agent_stays_removed_after_a_restore`.
+- **Cost:** `agent remove` waits for the reachable hubs. A restore still undoes a removal that reached none.
