@@ -9,8 +9,9 @@ a restart. Failing entries shared four workers and one backoff with the others, 
 | The quarantine directory | It misses deleted files, and is bounded. |
 | A row in `unsaved_segments` for each file | Chosen, with the quarantine as a second source. It shares the publication's commit. |
 
-The row commits before the file is named, so a crash in between reports a loss for which no receipt was given. The other
-order could miss a real loss, or would cost a second fsync in sequence.
+At first the row committed before the file was named, so a crash in between reported a loss for which no receipt was given.
+It now commits after the name and before the receipt, which costs a second fsync in sequence. A
+[record beside the file](discard-order.md) is a second witness, for a database that is lost with the file.
 
 Failed entries now have their own two workers and one backoff each. A backoff for each entry alone would let 100,000
 entries flood hubs that refuse everything, so its maximum grows with their number.
