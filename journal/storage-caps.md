@@ -1,4 +1,4 @@
-# Storage caps: one limit, consent, and a second hub
+# Storage caps: one limit, consent, and a majority
 
 ## The problem
 
@@ -19,22 +19,45 @@ In release 9010845 each hub pruned its own home segments, network-wide, from one
 | The same, but at least what the two largest hold | Chosen. It never falls when capacity grows, and equals the old limit for equal caps. |
 
 The cost: with very unequal caps, the loss of a large hub can leave segments with one copy until it is replaced, as in
-a network of two hubs.
+a network of two hubs. [The alternative loses more](bugs/k6-unequal-caps-single-copies.md).
 
 ## Consent
 
-One record with all caps and members cannot work for a rollout: each hub that starts with `--allow-shrink` sees only
-part of it, and would also approve its peers' mistakes. So consent is one record for each hub, and prunes use the higher
-of the current and the consented limit. That also lets a full network lose and replace a hub: the old limit stands.
+| Design | Result |
+|---|---|
+| 0.1.0: the changing hub checks its own view, and refuses | Concurrent changes all passed. |
+| One consented cap for each hub, from which the limit is computed | Failed in five ways, each an inference from a partial view. A missing record, an empty catalog, a "raise" from 0 and half-merged catalogs all counted as consent, and a dead hub was counted beside its replacement. |
+| Lower the limit automatically to the present size of the segments | Rejected on paper. Each prune would lower it again. |
+| One number under one key, where the latest wins | Rejected on paper. A consent that a partition delays would overwrite a later raise. |
+| One number, in records that name the records they replace | Chosen. Of concurrent records the highest applies, so a partial view can only keep more. |
 
-A change that prunes nothing gets consent automatically, but only if every active hub agrees. Two would not do: one
-side of a partition may lack both segments and other cap changes.
+A record also holds the caps that gave its number. They show which hubs were reduced since. `--allow-shrink` is a field of
+the cap or of the removal itself, and the number stops applying only when every reduction has it. So a rollout works, and no
+hub approves a peer's mistake. Without the flag, one hub replaces the record after every member has answered as ready, and
+it has merged all that they store. A dead hub's cap stays in that calculation.
+
+A network's first caps follow the same rule. We considered trusting the cap of a hub's first start, but a hub that first starts
+in a partition would then prune what the others saved. The cost: a new network that fills up before all its hubs have once
+been connected needs `--allow-shrink`, and `status` says so.
 
 ## Who prunes
 
-A network-wide excess must not be pruned by six hubs at once. Hubs wait 2 s for each reachable hub with an earlier
-name, and a confirmation requires equal prune vectors. Two sides of a partition can still prune at once; each removes
-only the excess that it lists. If both list the same excess and their cursors differ, they can choose different segments.
+Hubs wait 2 s for each reachable hub with an earlier name. That only avoids contention.
+
+| Confirmation | Result |
+|---|---|
+| Any second hub | Both sides of a partition pruned the excess: 40 segments for 20. |
+| A majority that keeps no state | Rejected on paper. A hub that is cut off after its confirmation prunes, and the majority then selects other victims. |
+| A majority that stores the victims, as one Paxos register | Chosen. The next proposer must take the same victims first. It costs two round trips and two commits for up to 256 segments. |
+
+Majorities are counted in each hub's own view of the members. Two membership changes that one side of a partition has not
+seen can make them disjoint.
+
+## Packing
+
+The limit assumes that replicas can fill every cap. Weighted placement does not: with caps of 10, 5 and 5, a sixth of the
+segments belong on the two small hubs. Other weights would fix that case, but move data at the upgrade, and help neither small
+samples nor a hub above its cap. So a full hub moves some replicas to hubs with space, and takes no moves until prunes have freed more.
 
 ## Order
 

@@ -66,6 +66,19 @@ def test_full_network_replaces_a_dead_hub_and_raises_its_caps_without_a_prune(st
     network.wait_until_listed(segment_ids + publish_saved(agent, 20, size_bytes=SEGMENT_BYTES))
 
 
+def test_repeated_removal_with_allow_shrink_lowers_the_limit(start_network):
+    network = start_network(4, 1, hub_config=HUB_CONFIG)
+    wait_until_limit(network, 1_350_000)
+    network.hubs[3].kill()
+    arguments = "hub", "remove", "hub-4", "--dead", "--yes"
+    wait_until(lambda: network.run_admin_cli(*arguments, expected_exit_code=None).returncode == 0)
+    assert network.hubs[0].get_status().retention.limit_bytes == 1_350_000
+
+    network.run_admin_cli(*arguments, "--allow-shrink")
+
+    wait_until_limit(network, 900_000)
+
+
 def test_task_names_gain_a_site_no_space_and_prunes_are_reported(start_network):
     network = start_network(2, 2, hub_config=HUB_CONFIG)
     wait_until_limit(network, 900_000)

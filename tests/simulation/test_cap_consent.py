@@ -215,3 +215,19 @@ def test_delayed_consent_does_not_replace_a_limit_that_it_has_not_seen():
     raised = create_limit_record("raised", {"a": 2000, "b": 2000}, ("first",))
     for records in itertools.permutations([first, lowered, raised]):
         assert compute_prune_limit(Settings([*create_settings(lowered.caps).list_settings(), *records])) == 1800
+
+
+def test_cap_change_of_a_leaving_hub_keeps_the_consent_to_its_drain(hub_options):
+    async def run_scenario(world):
+        await world.wait_until(lambda: all(map(get_limit, world.hubs)))
+        world.partition_machines(world.hubs[2:])
+        for cap_bytes in 11_000, 12_000:
+            await restart_hubs(world.hubs[3:], hub_options, SMALL_CAP | {"storage_cap": cap_bytes})
+        await world.create_channel(world.hubs[0]).call(RemoveHub("hub-3", allow_shrink=True))
+        world.hubs[2].crash()  # So the hubs cannot give the consent themselves.
+        world.network.dropped_pairs.clear()
+        await asyncio.sleep(20)
+        assert get_limit(world.hubs[0]) == 9000
+
+    hub_options.update({f"hub-{index}": SMALL_CAP for index in range(4)})
+    run_script(run_scenario, hub_count=4)

@@ -7,7 +7,8 @@ import pytest
 from replayhub.catalog.dot_sets import DotSet, PullFilter, export_dot_set
 from replayhub.catalog.records import Prune
 from replayhub.transport.messages.replication import StoreSiteReport
-from replayhub.transport.messages.status import AgentStatus
+from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, AgentStatus
+from tests.harness.caps import add_hub
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 CAP_BYTES = 20_000
@@ -23,10 +24,10 @@ async def save_task(world, task, count):
 
 
 def report_cursor(world, cursor):
-    """Add an active agent that has committed `cursor` to every further report of a site."""
+    """Add an active agent that has committed `cursor` to every further report of site-1."""
 
     def add_agent(message):
-        if isinstance(message, StoreSiteReport):
+        if isinstance(message, StoreSiteReport) and message.report.status.name == "site-1":
             message.report.status.agents[:] = [AgentStatus("learner", 0, 0, message.report.time, {})]
             message.report.committed_cursors["learner"] = data
 
@@ -48,6 +49,24 @@ def test_filtered_commit_covers_only_the_segments_that_match(sites):
         assert set() < world.oracle.pruned_ids <= committed_ids
 
     run_script(run_scenario, hub_count=4, storage_cap=CAP_BYTES)
+
+
+def test_new_hub_without_the_cursors_of_an_offline_site_does_not_select_the_victims():
+    async def run_scenario(world):
+        committed_ids = await save_task(world, "brain", 8)
+        report_cursor(world, DotSet(world.hubs[0].node.catalog.add_positions))
+        await asyncio.sleep(40)
+        world.destroy_machine(world.sites[1])
+        (await add_hub(world, "hub--0")).start()  # The first name in order.
+        for hub in world.hubs:
+            hub.clock_offset += MAX_REPORT_AGE_SECONDS
+        await asyncio.sleep(10)
+
+        await save_task(world, "liver", RETAINED_COUNT - 6)
+        await world.wait_until(lambda: world.oracle.pruned_ids)
+        assert world.oracle.pruned_ids <= committed_ids
+
+    run_script(run_scenario, storage_cap=CAP_BYTES)
 
 
 @pytest.mark.parametrize("is_confirmed_before", [False, True])

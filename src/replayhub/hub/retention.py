@@ -118,7 +118,9 @@ class Retention:
     async def _wait_for_turn(self) -> bool:
         """Let hubs with earlier names, or with all sites' reports, prune first. Return whether none of them did."""
         vector_hash, peers = self._hash_prune_vector(), self.quorum.list_ready_peers()
-        rank = sum(link.name < self._node.name for link in peers) + (0 if self._has_all_reports() else len(peers) + 1)
+        # While a site is offline no hub has a recent report of it, and a new or rebuilt hub has none at all.
+        tier = (not self._has_all_reports()) + (not self._has_all_reports(math.inf))
+        rank = sum(link.name < self._node.name for link in peers) + tier * (len(peers) + 1)
         if rank == 0 or vector_hash == self._own_vector_hash:
             return True
         delay_seconds = rank * TAKEOVER_DELAY_SECONDS
@@ -194,12 +196,9 @@ class Retention:
                 await asyncio.sleep(0)
         return learned or BitMap64()
 
-    def _has_all_reports(self) -> bool:
-        """Return whether each site that may have agents has reported its cursors to this hub recently."""
-        settings, earliest_time = (
-            self._catalog.settings,
-            self._node.environment.get_wall_time() - MAX_REPORT_AGE_SECONDS,
-        )
+    def _has_all_reports(self, max_age_seconds: float = MAX_REPORT_AGE_SECONDS) -> bool:
+        """Return whether each site that may have agents has reported its cursors to this hub in `max_age_seconds`."""
+        settings, earliest_time = self._catalog.settings, self._node.environment.get_wall_time() - max_age_seconds
         reported = {site.status.name for site in self._reports.list_sites() if site.time >= earliest_time}
         return reported >= settings.get_all(SiteRegistration).keys() & settings.list_site_names()
 
