@@ -22,6 +22,15 @@ def wait_for_links(hubs, expected_count):
     wait_until(lambda: all(sum(link.is_up for link in hub.get_status().links) == expected_count for hub in hubs))
 
 
+def save_without_site(network):
+    network.sites[0].stop()
+    segment = create_segment()
+    upload_segment(network.create_site_channel(network.sites[0], network.hubs[0]), segment)
+    network.wait_until_listed([segment.id])
+    network.wait_until_settled([segment.id])
+    return segment
+
+
 def test_last_copies_need_their_own_flag_and_can_be_imported_except_pruned_ones(start_network):
     network = start_network(4, 1, use_proxy=True)
     survivors, removed = network.hubs[:2], network.hubs[2:]
@@ -57,11 +66,7 @@ def test_last_copies_need_their_own_flag_and_can_be_imported_except_pruned_ones(
 
 def test_hub_refuses_to_abandon_a_listed_segment_whose_other_copy_is_gone(start_network):
     network = start_network(3, 1)
-    network.sites[0].stop()
-    segment = create_segment()
-    upload_segment(network.create_site_channel(network.sites[0], network.hubs[0]), segment)
-    network.wait_until_listed([segment.id])
-    network.wait_until_settled([segment.id])
+    segment = save_without_site(network)
     dead_hub = network.list_holders(segment.id)[0]
     survivors = [hub for hub in network.hubs if hub is not dead_hub]
     dead_hub.kill()
@@ -79,11 +84,7 @@ def test_hub_refuses_to_abandon_a_listed_segment_whose_other_copy_is_gone(start_
 
 def test_import_replaces_damaged_replicas(start_network):
     network = start_network(3, 1)
-    network.sites[0].stop()
-    segment = create_segment()
-    upload_segment(network.create_site_channel(network.sites[0], network.hubs[0]), segment)
-    network.wait_until_listed([segment.id])
-    network.wait_until_settled([segment.id])
+    segment = save_without_site(network)
     dead_hub, holder = network.list_holders(segment.id)
     dead_hub.kill()
     for path in [path for hub in network.hubs if hub.is_running for path in hub.find_segment_files(segment.id)]:

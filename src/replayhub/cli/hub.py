@@ -152,7 +152,7 @@ def import_segments(directory: Path, kit_path: Path, timeout_seconds: float, as_
         result = disk_import.import_segments(client, NodeDirectory(directory), progress.show_message)
     summary = (
         f"Imported {format_count(result.imported_count, 'segment')}. Skipped {result.present_count:,} that a hub "
-        f"holds, {result.pruned_count:,} pruned and {result.unsaved_count:,} never saved."
+        f"holds, {result.pruned_count:,} pruned and {result.unsaved_count:,} that no catalog lists."
     )
     failures = [f"Cannot import {segment_id}: {error}" for segment_id, error in result.errors.items()]
     print_result(result, "\n".join([summary, *failures]), as_json=as_json)

@@ -30,8 +30,8 @@ class ImportResult(msgspec.Struct):
     imported_count: int = 0
     present_count: int = 0  # A ready hub has an intact replica.
     pruned_count: int = 0
-    unsaved_count: int = 0  # No catalog lists them: their uploads were interrupted, and their sites kept them.
-    errors: dict[str, str] = {}  # By segment ID.
+    unsaved_count: int = 0  # No catalog lists them. Each is also in `errors`.
+    errors: dict[str, str] = {}  # By segment ID, or by the path of an unreadable directory.
 
 
 def import_segments(
@@ -43,11 +43,9 @@ def import_segments(
         raise ConfigurationError(f"{directory.path} belongs to another network than the kit.")
     if not client.settings.get(HubMember, identity.name):
         raise ConfigurationError(f"{directory.path} belongs to {identity.name}, which was never a hub.")
-    shards = [path for path in (directory.data_path / "segments").iterdir() if path.name in SHARDS]
-    file_ids = SegmentIdSet(path.name for shard in shards for path in shard.iterdir() if is_segment_id(path.name))
     with _open_catalog_copy(directory.data_path) as catalog:
         importer = _Importer(client, directory.data_path / "segments", catalog, show_progress)
-        for batch in file_ids.iterate_batches():
+        for batch in SegmentIdSet(importer.iterate_file_ids()).iterate_batches():
             importer.import_batch(batch)
         importer.report_abandoned_prunes()
     return importer.result
@@ -77,6 +75,13 @@ class _Importer:
         self._catalog = catalog
         self._show_progress = show_progress
 
+    def iterate_file_ids(self) -> Iterator[str]:
+        for shard in [path for path in self._path.iterdir() if path.name in SHARDS]:
+            try:
+                yield from (path.name for path in shard.iterdir() if is_segment_id(path.name))
+            except OSError as error:
+                self.result.errors[str(shard)] = str(error)
+
     def import_batch(self, segment_ids: list[str]) -> None:
         result, network, disk = self.result, self._hub.call(LookUpSegments(segment_ids)), self._look_up(segment_ids)
         listed = {entry.id: entry for entry in network.live}
@@ -96,8 +101,12 @@ class _Importer:
                 )
             elif add := next(iter(disk.adds.get(segment_id, {}).values()), None):
                 self._upload_file(Upload(segment_id, add.size, add.agent, add.site))
-            else:
+            else:  # The disk's catalog may be recovering, restored or behind, so absence from it proves nothing.
                 result.unsaved_count += 1
+                result.errors[segment_id] = (
+                    "No catalog lists it, but it may have been saved. Keep the file until the import of another "
+                    "removed hub or a new publication lists it, or give up on it with 'replayhub prune'."
+                )
 
     def report_abandoned_prunes(self) -> None:
         """Name the listed segments that the disk has pruned. A removed hub is not trusted to delete anything itself."""

@@ -190,6 +190,7 @@ def _send_change(
 
 def _find_status(client: NetworkClient, name: str) -> HubStatus | None:
     try:
-        return client.fetch_status(name)
-    except UnavailableError:
+        status = client.fetch_status(name)
+    except (UnavailableError, ConfigurationError):  # The latter is a server without this network's certificate.
         return None
+    return status if status.name == name else None

@@ -249,10 +249,10 @@ class Hub(Node):
         if principal.role == "site":  # An operator imports a removed hub's segments, which keep their site.
             upload = msgspec.structs.replace(upload, site=principal.name)
         self.check_ready()
-        async with (
-            self.upload_pool.admit(principal.name),
-            contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
-        ):
+        async with self.upload_pool.admit(principal.name), contextlib.AsyncExitStack() as stack:
+            if principal.role == "site":  # An imported segment was saved already, so no later schema applies to it.
+                chunks = enforce_schema(self.catalog, upload.id, chunks)
+                stack.push_async_callback(chunks.aclose)
             with self.scheduler.prioritize_upload():
                 return await self.uploads.save_segment(upload, chunks)
 

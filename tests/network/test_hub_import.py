@@ -1,0 +1,53 @@
+"""`hub import` returns what it can from a failing disk, and succeeds only if it leaves nothing behind."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from replayhub.transport.messages.admin import RemoveHub
+from tests.harness import create_segment, upload_segment
+from tests.network.test_removal_safety import import_directory, wait_for_links
+
+
+@pytest.fixture
+def abandoned(start_network):
+    """A network, one of its two removed hubs, and the ID of a segment that only those two have saved."""
+    network = start_network(4, 1, use_proxy=True)
+    network.partition_nodes(removed := network.hubs[2:])
+    wait_for_links(network.hubs, 1)
+    segment = create_segment()
+    assert upload_segment(network.create_site_channel(network.sites[0], removed[0]), segment) == "saved"
+    for hub in removed:
+        hub.kill()
+        network.hubs[0].channel.call(RemoveHub(hub.name, is_dead=True, abandon_last_copies=True))
+    return network, removed[0], segment.id
+
+
+def test_file_that_the_disks_catalog_lacks_is_an_error(abandoned):
+    network, hub, segment_id = abandoned
+    hub.damage_database()
+    hub.start()  # It begins an empty catalog.
+    hub.kill()
+
+    assert list(import_directory(network, hub, expected_exit_code=1)["errors"]) == [segment_id]
+
+
+def test_later_schema_does_not_refuse_a_saved_segment(abandoned, tmp_path):
+    network, hub, _ = abandoned
+    np.savez(tmp_path / "example.npz", other=np.zeros(3))
+    network.run_admin_cli("schema", "set", "other-task", tmp_path / "example.npz")
+    network.run_admin_cli("schema", "policy", "required")
+
+    assert import_directory(network, hub)["imported_count"] == 1
+
+
+def test_unreadable_directory_is_named_and_stops_nothing(abandoned):
+    network, hub, segment_id = abandoned
+    shard_path = hub.data_path / "segments" / ("01" if segment_id.startswith("00") else "00")
+    shutil.rmtree(shard_path, ignore_errors=True)
+    shard_path.touch()
+
+    result = import_directory(network, hub, expected_exit_code=1)
+
+    assert (result["imported_count"], list(result["errors"])) == (1, [str(shard_path)])
