@@ -1,9 +1,13 @@
 import contextlib
+import os
+import tempfile
 import uuid
+from pathlib import Path
 
 import pytest
 
 from tests.harness import Network
+from tests.harness.blocking_world import BlockingWorld
 
 
 @pytest.fixture
@@ -42,3 +46,21 @@ def shared_network(tmp_path_factory):
 @pytest.fixture
 def unique_name():
     return uuid.uuid4().hex
+
+
+@pytest.fixture
+def world(request, monkeypatch):
+    """A ready `BlockingWorld`. An indirect parameter sets its hub count, which is 3 by default."""
+    with (
+        tempfile.TemporaryDirectory(prefix="replayhub-simulation-", dir="/dev/shm") as directory,
+        contextlib.closing(BlockingWorld(Path(directory), monkeypatch, getattr(request, "param", 3))) as world,
+    ):
+        world.run_coroutine(world.start_machines())
+        yield world
+
+
+@pytest.fixture
+def group_writable_umask():
+    previous_umask = os.umask(0o002)
+    yield
+    os.umask(previous_umask)

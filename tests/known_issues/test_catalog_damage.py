@@ -1,0 +1,61 @@
+"""Damage to a catalog is detected, and causes no wrong answer."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+import apsw
+import pytest
+
+from replayhub.catalog.database import DatabaseDamagedError
+from replayhub.catalog.page_checksums import open_connection
+from replayhub.catalog.records import Kind
+from replayhub.catalog.settings import SchemaPolicy
+from replayhub.deployment.catalog_migration import migrate_catalog
+from replayhub.errors import SegmentPrunedError, UnavailableError
+from tests.harness.altered_records import alter_record, count_unresolved_records
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K19: the migration keeps a well-formed, altered row")
+def test_migration_detects_or_repairs_an_altered_publication(tmp_path):
+    shutil.unpack_archive(Path(__file__).parents[1] / "formats/version-1.zip", tmp_path)
+    path = tmp_path / "site-1/catalog.db"
+    with contextlib.closing(apsw.Connection(str(path))) as connection:
+        connection.execute("UPDATE publications SET agent = 'altered' WHERE status = 'saved'")
+    with contextlib.suppress(DatabaseDamagedError):
+        migrate_catalog(path)
+        with contextlib.closing(open_connection(path)) as connection:
+            assert connection.execute("SELECT count(*) FROM publications WHERE agent = 'altered'").get == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K20: only the audit checks id_index")
+def test_site_without_its_index_rows_refuses_a_pruned_segment(world):
+    world.apply_prune(world.add_segments(1))
+    world.site.query("DELETE FROM id_index")
+    upload = world.create_upload(0)
+    with pytest.raises((SegmentPrunedError, UnavailableError)):
+        world.run_coroutine(world.create_channel(world.site).put_segment(upload, world.read_chunks(upload)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K30: an even split lasts until an operator acts")
+@pytest.mark.parametrize("world", [2], indirect=True)
+def test_hubs_that_are_split_evenly_on_a_setting_converge(world):
+    world.publish_setting(world.hubs[0], SchemaPolicy(name="disputed", is_required=False))
+    world.run_coroutine(alter_record(world, world.hubs[1], Kind.SETTING, b"disputed", is_required=True))
+    assert world.run_coroutine(count_unresolved_records(world)) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OT12: the audit reads SQLite's page cache")
+def test_audit_detects_a_damaged_page_that_the_hub_has_cached(world):
+    hub = world.hubs[0]
+    world.add_segments(1)
+    world.site.crash()  # A commit of its report would invalidate the hub's page cache.
+    hub.crash()  # Closing the database moves the records from the write-ahead log to the file.
+    hub.start()
+    world.advance_time(30)
+    world.run_coroutine(world.audit_catalog(hub))
+    with (world.directory / f"{hub.name}.db").open("r+b") as file:
+        file.seek(file.read().index(b"\xa5liver") + 1)
+        file.write(b"X")
+    with contextlib.suppress(UnavailableError):  # A hub that detects the damage restarts.
+        assert world.run_coroutine(world.count_audit_faults(hub)) or hub.disk_loss_count

@@ -1,0 +1,45 @@
+"""What a learner sees in plain use, without any fault."""
+
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from replayhub import LimitExceededError
+from tests.docs.pages import ROOT, parse_page
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN4: skipped segments count as handed")
+def test_first_delivery_of_a_skipped_segment_is_not_marked_as_redelivered(world):
+    world.add_segments(1)
+    world.open_agent(start="now")
+    agent = world.open_agent()
+    agent.rewind()
+    assert [segment.redelivered for segment in agent.pull()] == [False]
+
+
+@pytest.mark.xfail(strict=True, raises=LimitExceededError, reason="Rejection limit: the documented loop ends at it")
+def test_documented_loop_continues_beyond_the_rejection_limit(world, monkeypatch):
+    monkeypatch.setattr("replayhub.site.sessions.MAX_REJECTION_COUNT", 2)
+    monkeypatch.setattr("replayhub.Agent", lambda name, kit: world.open_agent(name))
+    world.add_segments(3)
+    source = next(token.content for token in parse_page(ROOT / "docs/python-api.md") if token.info == "python")
+    learner = Mock(collect_episodes=lambda: {"other_column": np.zeros(1)})
+    exec(source.replace("while True", "for _ in [0]"), {"learner": learner, "checkpoint": None, "save": Mock()})
+    learner.train.assert_called_once()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: remove_pruned tracks only imported rows")
+def test_stable_baselines3_buffer_drops_own_rows_of_a_pruned_segment(world):
+    buffers = pytest.importorskip("stable_baselines3.common.buffers")
+    from gymnasium import spaces
+
+    from replayhub.adapters.stable_baselines3 import export_transitions, remove_pruned
+
+    agent, buffer = world.open_agent(), buffers.ReplayBuffer(4, spaces.Box(0, 9, (1,)), spaces.Discrete(2), "cpu")
+    buffer.add(np.ones((1, 1)), np.ones((1, 1)), np.zeros(1), np.zeros(1), np.zeros(1), [{}])
+    receipt = agent.publish(export_transitions(buffer, 1), "liver")
+    receipt.wait()
+    world.apply_prune([receipt.segment_id])
+    remove_pruned(buffer, agent)
+    assert buffer.size() == 0

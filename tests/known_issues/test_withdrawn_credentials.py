@@ -1,0 +1,95 @@
+"""A withdrawn credential reads nothing, and has no lasting effect."""
+
+import contextlib
+import stat
+
+import pytest
+from msgspec.structs import replace
+
+from replayhub.catalog.settings import SchemaPolicy
+from replayhub.errors import AuthenticationError, UnavailableError
+from replayhub.transport.messages.replication import GetSiteReport, StoreSiteReport
+from replayhub.transport.messages.safety import ListSchemas
+from replayhub.transport.tokens import hash_token
+from tests.harness import create_arrays, publish_saved, wait_until
+from tests.harness.scripted_world import list_segment_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K12: an uninformed hub relays a removed hub's records")
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_setting_that_a_hub_writes_after_its_removal_has_no_lasting_effect(world):
+    removed_hub = world.hubs[3]
+    world.partition_machines(world.hubs[2:])
+    world.remove_hub(removed_hub)
+    with contextlib.suppress(UnavailableError):
+        world.publish_setting(removed_hub, SchemaPolicy(name="policy", is_required=True))
+    world.destroy_machine(removed_hub)
+    world.network.dropped_pairs.clear()
+    world.advance_time(60)
+    assert not world.call_node(world.site, ListSchemas()).is_required
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K14: a starting hub serves a removed hub")
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_removed_hub_reads_no_segment_from_a_starting_hub(world):
+    [segment_id] = world.add_segments(1)
+    starting_hub = world.list_holders(segment_id)[-1]
+    removed_hub = next(hub for hub in world.hubs[1:] if hub is not starting_hub)
+    starting_hub.crash()
+    world.destroy_machine(removed_hub)
+    world.remove_hub(removed_hub)
+    world.partition_machines([starting_hub])
+    starting_hub.start()
+    world.run_coroutine(world.wait_until(lambda: starting_hub.node))
+
+    async def request_segment():
+        async with world.create_channel(starting_hub, removed_hub.name).get_segment(segment_id):
+            pass
+
+    with pytest.raises((AuthenticationError, UnavailableError)):
+        world.run_coroutine(request_segment())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K15: the outbox does not record a publication's token")
+def test_publication_with_a_replaced_agent_token_is_not_uploaded_after_a_rollback(world):
+    former_agent, site = world.open_agent(), world.site
+    world.run_coroutine(site.node.agent_tokens.record_current(site.node.options.agent_token_hash), site)
+    site.take_backup()
+    world.run_coroutine(site.node.agent_tokens.record_current(hash_token("replacement")), site)
+    world.roll_back_site()
+    with contextlib.suppress(AuthenticationError):
+        former_agent.publish(create_arrays(), "liver")
+    world.advance_time(60)
+    assert not list_segment_ids(world.hubs[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Forged discard: a void report's discards are applied")
+def test_discard_sent_with_a_withdrawn_site_token_deletes_no_queued_segment(world, monkeypatch):
+    site, upload = world.site, world.create_upload(0)
+    monkeypatch.setattr(site.node.egress, "may_upload_to", lambda _link: False)
+    world.run_coroutine(world.publish_segment(upload))
+    world.advance_time(10)
+    site.take_backup()  # It has the segment's ID and the publication's nonce, which a discard must name.
+    discards = [publication.create_discard() for publication in site.node.outbox.list_publications([upload.id])]
+    site.crash()
+    for hub in world.hubs:
+        report = world.call_node(hub, GetSiteReport(), site.name)
+        world.call_node(hub, StoreSiteReport(replace(report, discards=discards)), site.name)
+    world.reissue_site_token()
+    site.replace_disk(site.backup)
+    site.start()
+    world.advance_time(60)
+    assert upload.id in site.disk.durable.names or world.list_holders(upload.id)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K16: cache paths do not depend on the token")
+@pytest.mark.usefixtures("group_writable_umask")
+def test_group_member_cannot_open_a_known_cache_path_after_a_kit_reissue(start_network):
+    network = start_network(2, 1)
+    [site], [segment_id] = network.sites, publish_saved(network.open_agent("writer"))
+    wait_until((path := site.get_segment_path(segment_id, "cache")).exists)
+    site.reissue_agent_kit()
+    directories = [parent for parent in path.parents if parent.is_relative_to(site.directory)]
+    with contextlib.suppress(FileNotFoundError):
+        if path.stat().st_mode & stat.S_IRGRP and all(item.stat().st_mode & stat.S_IXGRP for item in directories):
+            pytest.fail(f"The site's group can still open {path}.")
