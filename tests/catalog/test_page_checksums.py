@@ -145,3 +145,21 @@ def test_unreadable_page_is_damage(tmp_path, monkeypatch):
         database.query("SELECT * FROM items")
     with pytest.raises(DatabaseDamagedError, match="unreadable"):
         read_rows(tmp_path)
+
+
+@pytest.mark.parametrize("is_short_read", [False, True])
+def test_transient_read_fault_is_no_damage(tmp_path, monkeypatch, is_short_read):
+    pread = os.pread
+
+    def fail_once(descriptor, amount, offset):
+        monkeypatch.setattr(os, "pread", pread)
+        if is_short_read:
+            return pread(descriptor, amount // 2, offset)
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    store_version(tmp_path, 1)
+    monkeypatch.setattr(os, "pread", fail_once)
+    with open_database(tmp_path) as database:
+        monkeypatch.setattr(os, "pread", fail_once)
+        assert database.query("SELECT * FROM items") == create_rows(1)
+        assert os.pread is pread

@@ -1,8 +1,11 @@
 """The migration to page checksums survives a crash, and keeps no damage that it can detect."""
 
 import contextlib
+import errno
+import os
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import apsw
 import pytest
@@ -11,6 +14,7 @@ from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.concurrency import run_in_thread
 from replayhub.deployment import catalog_migration
 from replayhub.deployment.catalog_migration import migrate_catalog
+from replayhub.store.volume import DiskError
 
 TABLES = ["records", "id_index", "gaps", "duplicate_adds", "home_usage", "replica_totals", "site_reports", "node_state"]
 
@@ -93,3 +97,49 @@ def test_interrupted_migration_is_repeated(directory, expected_tables, tmp_path,
             patches.setattr(catalog_migration, name, copy_before(getattr(catalog_migration, name)))
         migrate_catalog(directory / "catalog.db")
     assert list(map(read_migrated_tables, copies)) == 4 * [expected_tables]
+
+
+def test_unreadable_scratch_file_is_no_damage_of_the_catalog(directory, expected_tables, monkeypatch):
+    pread = os.pread
+
+    def fail_scratch_read(descriptor, amount, offset):
+        if Path(f"/proc/self/fd/{descriptor}").readlink().name == "migrating.db":
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return pread(descriptor, amount, offset)
+
+    with monkeypatch.context() as patches:
+        patches.setattr(os, "pread", fail_scratch_read)
+        with pytest.raises(DiskError, match="catalog is unchanged"):
+            migrate_catalog(directory / "catalog.db")
+    assert read_migrated_tables(directory) == expected_tables
+
+
+def test_damage_that_does_not_repeat_is_a_read_error(directory, expected_tables, monkeypatch):
+    def fail_once(_connection):
+        monkeypatch.undo()
+        raise apsw.CorruptError("database disk image is malformed")  # SQLite's own VFS reports EIO like this.
+
+    monkeypatch.setattr(catalog_migration, "_list_tables", fail_once)
+    assert read_migrated_tables(directory) == expected_tables
+
+
+@pytest.mark.parametrize(("epoch_step", "is_damaged"), [(1, False), (5, True)])
+def test_log_of_a_killed_process_is_applied_only_if_it_matches_the_file(directory, tmp_path, epoch_step, is_damaged):
+    with contextlib.closing(apsw.Connection(str(directory / "catalog.db"))) as connection:
+        epoch = connection.pragma("application_id")
+        connection.wal_checkpoint()
+        connection.pragma("application_id", epoch + epoch_step)
+        connection.execute("UPDATE node_state SET value = 12345 WHERE key = 'commit_count'")
+        copy_directory = shutil.copytree(directory, tmp_path / "killed")
+    if is_damaged:
+        with pytest.raises(DatabaseDamagedError, match="write-ahead log"):
+            migrate_catalog(copy_directory / "catalog.db")
+    else:
+        assert ("commit_count", 12345) in read_migrated_tables(copy_directory)["node_state"]
+
+
+def test_header_that_stays_unreadable_starts_a_recovery(directory, monkeypatch):
+    migrate_catalog(directory / "catalog.db")
+    monkeypatch.setattr(os, "pread", Mock(side_effect=OSError(errno.EIO, os.strerror(errno.EIO))))
+    with pytest.raises(DatabaseDamagedError, match="unreadable"):
+        migrate_catalog(directory / "catalog.db")

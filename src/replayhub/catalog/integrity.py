@@ -1,11 +1,14 @@
 """Detects two kinds of damage that SQLite accepts: lost or altered rows, and a WAL beside another database file."""
 
+import io
 import os
 import zlib
 from pathlib import Path
 from typing import Any
 
 import apsw
+
+from replayhub.catalog.page_checksums import read_with_retries
 
 APPLICATION_ID_OFFSET = 68  # In the header of an SQLite database file.
 
@@ -19,12 +22,9 @@ def read_file_epoch(path: Path) -> int:
     """
     if not path.exists():
         return 0
-    with path.open("rb") as file:
+    with io.FileIO(path) as file:
         os.fsync(file.fileno())  # A killed checkpoint may have left the header unsynced.
-        try:
-            return int.from_bytes(os.pread(file.fileno(), 4, APPLICATION_ID_OFFSET))
-        except OSError as error:
-            raise apsw.CorruptError(f"the header of {path} is unreadable: {error.strerror}") from error
+        return int.from_bytes(read_with_retries(file, 4, APPLICATION_ID_OFFSET))
 
 
 def enable_table_checksums(connection: apsw.Connection) -> None:

@@ -17,6 +17,7 @@ import contextlib
 import errno
 import io
 import os
+import time
 import weakref
 import zlib
 from dataclasses import dataclass, field
@@ -33,6 +34,7 @@ DATABASE_HEADER_BYTES = 100
 WAL_HEADER_BYTES = 32
 FRAME_HEADER_BYTES = 24
 FRAME_BYTES = FRAME_HEADER_BYTES + PAGE_BYTES
+READ_RETRY_DELAYS_SECONDS = (0.0, 0.1, 0.4, 1.5)
 
 
 @dataclass
@@ -62,6 +64,22 @@ def matches_file_checksum(connection: apsw.Connection) -> bool:
     return _checksums_by_path[connection.filename].matched_file_checksum
 
 
+def read_with_retries(file: io.FileIO, amount: int, offset: int) -> bytes:
+    """Return `amount` bytes, or fewer at the end of the file. Raise `apsw.CorruptError` if they stay unreadable."""
+    data, delays = b"", iter(READ_RETRY_DELAYS_SECONDS)
+    while len(data) < amount:
+        try:
+            if not (chunk := os.pread(file.fileno(), amount - len(data), offset + len(data))):
+                break
+            data += chunk
+        except OSError as error:  # If it lasts: a bad sector, or a block that fails the checksum of ZFS or Btrfs.
+            if (delay_seconds := next(delays, None)) is None:
+                message = f"the page at offset {offset} of {file.name} is unreadable: {error.strerror}"
+                raise apsw.CorruptError(message) from error
+            time.sleep(delay_seconds)
+    return data
+
+
 def _compute_page_checksum(page: bytes, offset: int) -> bytes:
     return zlib.crc32(page[:-CHECKSUM_BYTES], offset // PAGE_BYTES).to_bytes(CHECKSUM_BYTES)
 
@@ -88,14 +106,11 @@ class _File(apsw.VFSFile):
     def _load_checksums(self) -> _Checksums:
         return _Checksums()
 
-    def _raise_damage(self, offset: int, problem: str = "fails its checksum") -> NoReturn:
-        raise apsw.CorruptError(f"the page at offset {offset} of {self._file.name} {problem}")
+    def _raise_damage(self, offset: int) -> NoReturn:
+        raise apsw.CorruptError(f"the page at offset {offset} of {self._file.name} fails its checksum")
 
     def _read_bytes(self, amount: int, offset: int) -> bytes:
-        try:
-            return os.pread(self._file.fileno(), amount, offset)
-        except OSError as error:  # A bad sector, or a block that fails the checksum of ZFS or Btrfs.
-            self._raise_damage(offset, f"is unreadable: {error.strerror}")
+        return read_with_retries(self._file, amount, offset)
 
     def _write_bytes(self, data: bytes, offset: int) -> None:
         try:

@@ -5,6 +5,7 @@ derived is derived again. This module names the tables of format 1, and does not
 """
 
 import contextlib
+import io
 import logging
 import zlib
 from collections.abc import Iterator
@@ -16,11 +17,12 @@ import msgspec
 from replayhub.catalog import rows
 from replayhub.catalog.database import DatabaseDamagedError, translate_damage_errors
 from replayhub.catalog.integrity import enable_table_checksums, maintain_table_checksum, read_file_epoch
-from replayhub.catalog.page_checksums import TRAILER_BYTES, VFS_NAME, open_connection
+from replayhub.catalog.page_checksums import TRAILER_BYTES, VFS_NAME, open_connection, read_with_retries
 from replayhub.catalog.records import Kind, decode_add, decode_prune, get_kind
 from replayhub.catalog.view import Totals
 from replayhub.errors import StorageFullError
 from replayhub.store.disk import sync_path
+from replayhub.store.volume import DiskError
 from replayhub.transport.messages.replication import SiteReport
 
 logger = logging.getLogger(__name__)
@@ -80,17 +82,36 @@ SELECT state, due IS NOT NULL, partner, partner_generation, count(*), sum(size) 
 
 def migrate_catalog(path: Path) -> None:
     """Convert the catalog at `path` if it has format 1. Raise DatabaseDamagedError if it must be rebuilt instead."""
-    with path.open("rb") as file:
-        if file.read(TRAILER_SIZE_OFFSET + 1)[TRAILER_SIZE_OFFSET:] != b"\0":
+    with translate_damage_errors(), io.FileIO(path) as file:
+        if read_with_retries(file, 1, TRAILER_SIZE_OFFSET) != b"\0":
             return
     logger.info("Verifying %s, and adding page checksums.", path)
+    try:
+        _convert_catalog(path)
+    except DatabaseDamagedError as error:  # SQLite's own VFS reports a failed read as damage, so damage must repeat.
+        logger.warning("Verifying %s again, because the first attempt failed: %s.", path, error)
+        _convert_catalog(path)
+
+
+@contextlib.contextmanager
+def _translate_copy_errors() -> Iterator[None]:
+    """Once the pages of the catalog are verified, a bad page is a fault of the copy."""
+    try:
+        yield
+    except (apsw.CorruptError, apsw.NotADBError, apsw.IOError) as error:
+        raise DiskError(
+            f"The copy for the upgrade failed: {error}. Check the disk, and start again. The catalog is unchanged."
+        ) from error
+
+
+def _convert_catalog(path: Path) -> None:
     new_path = path.with_name("migrating.db")
     new_path.unlink(missing_ok=True)  # An interrupted migration left it, and `path` still holds everything.
     new_path.touch(mode=0o600)
     try:
         with translate_damage_errors():
             _copy_verified_file(path, new_path)
-            with contextlib.closing(open_connection(new_path)) as connection:
+            with _translate_copy_errors(), contextlib.closing(open_connection(new_path)) as connection:
                 connection.pragma("journal_mode", "memory")
                 connection.pragma("temp_store", "memory")
                 with connection:
@@ -124,6 +145,7 @@ def _copy_verified_file(path: Path, new_path: Path) -> None:
     file_epoch = read_file_epoch(path)
     flags = apsw.SQLITE_OPEN_READWRITE | apsw.SQLITE_OPEN_URI
     with contextlib.closing(apsw.Connection(path.resolve().as_uri(), flags=flags)) as connection:
+        connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)  # A failed attempt must not merge a foreign WAL.
         # A file of format 2 gets here only if its header is damaged.
         _require_intact(connection.pragma("user_version") == 1, "the header")
         _require_intact(connection.pragma("application_id") - file_epoch in {0, 1}, "the write-ahead log")
@@ -133,7 +155,8 @@ def _copy_verified_file(path: Path, new_path: Path) -> None:
         _require_intact(connection.execute("PRAGMA integrity_check(1)").get == "ok", "the tables and indexes")
         _require_intact(connection.pragma("journal_mode", "delete") == "delete", "the final checkpoint")
         connection.reserve_bytes("main", TRAILER_BYTES)
-        connection.execute("VACUUM INTO ?", (f"{new_path.resolve().as_uri()}?vfs={VFS_NAME}",))
+        with _translate_copy_errors():
+            connection.execute("VACUUM INTO ?", (f"{new_path.resolve().as_uri()}?vfs={VFS_NAME}",))
 
 
 def _rebuild_derived_rows(connection: apsw.Connection) -> None:
