@@ -33,6 +33,14 @@ class _State(msgspec.Struct):
     times: dict[str, float] = {}  # By ID.
 
 
+class _Entry:
+    """Release 0.1.0 pickled each segment of a buffer under this name, with `task`, `site` and `columns`."""
+
+
+class _Stratum:
+    """Release 0.1.0 pickled each stratum of a buffer under this name, with `entries` by segment ID, oldest first."""
+
+
 def _allocate_fairly(capacity: int, demands: Mapping[str, int]) -> dict[str, int]:
     """Return max-min fair shares: what one key does not need is split evenly among the others."""
     shares: dict[str, int] = {}
@@ -66,6 +74,12 @@ class ReplayBuffer:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _lock=threading.RLock())
+        if "_row_type" in state:
+            return
+        ReplayBuffer.__init__(self, state["max_bytes"], state["balance"])  # Release 0.1.0 pickled `state`.
+        for stratum in state["_strata"].values():
+            for segment_id, entry in stratum.entries.items():
+                self._add_entry(segment_id, entry.task, entry.site, nest_columns(entry.columns.items()), None)
 
     def __contains__(self, segment_id: str) -> bool:
         with self._lock:
