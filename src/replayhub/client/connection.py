@@ -7,6 +7,7 @@ import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from pathlib import Path
 from typing import TypeVar
 
 from replayhub.errors import ConfigurationError, InvalidRequestError, UnavailableError
@@ -55,13 +56,15 @@ class NodeConnection:
     channel: BlockingChannel
     timeout_seconds: float
     logs_retries: bool = False  # Log one warning for a call that still fails after RETRY_WARNING_SECONDS.
+    kit_path: Path | None = None  # Absolute. Set by `from_agent_kit`.
 
     @classmethod
     def from_agent_kit(cls, kit_path: str | os.PathLike[str], timeout_seconds: float) -> "NodeConnection":
         kit = load_kit(kit_path)
         if kit.role != "agent":
             raise ConfigurationError(f"{kit_path} is an operator's kit. Use the agent.toml of a site.")
-        return cls(BlockingChannel(kit, kit.get_site_url()), validate_timeout(timeout_seconds))
+        channel = BlockingChannel(kit, kit.get_site_url())
+        return cls(channel, validate_timeout(timeout_seconds), kit_path=Path(kit_path).expanduser().absolute())
 
     def call(self, request: Request[R], deadline: Deadline | None = None) -> R:
         deadline = deadline or Deadline(self.timeout_seconds)

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any, Literal
 
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection
@@ -65,7 +66,13 @@ class Receipt:
 
     def __init__(self, connection: NodeConnection, segment_id: str) -> None:
         self.segment_id = segment_id
-        self._connection = connection
+        self._connection: NodeConnection | tuple[Path, float] = connection
+
+    def __getstate__(self) -> dict[str, Any]:
+        """Replace the connection by its kit path and timeout, so that a shared checkpoint contains no token."""
+        if isinstance(connection := self._connection, NodeConnection) and connection.kit_path:
+            return vars(self) | {"_connection": (connection.kit_path, connection.timeout_seconds)}
+        return vars(self)
 
     def __repr__(self) -> str:
         return f"Receipt(segment_id={self.segment_id!r})"
@@ -76,7 +83,9 @@ class Receipt:
         return self._request_status(0.0, None)
 
     def _request_status(self, wait_seconds: float, deadline: Deadline | None) -> ReceiptStatus:
-        (status,) = self._connection.call(GetReceipts([self.segment_id], wait_seconds), deadline)
+        if isinstance(connection := self._connection, tuple):
+            connection = self._connection = NodeConnection.from_agent_kit(*connection)
+        (status,) = connection.call(GetReceipts([self.segment_id], wait_seconds), deadline)
         if status == "unknown":
             raise _create_loss_error([self.segment_id])
         return status
