@@ -82,7 +82,7 @@ def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | N
     # The token is durable before a hub accepts it, so after an interruption the same code works again, but only here.
     pending_path = path / f"token.join-{hash_token(code.token)[:16]}"
     if not pending_path.exists():
-        path.mkdir(parents=True, exist_ok=True)
+        path.mkdir(mode=0o755, parents=True, exist_ok=True)
         write_private_file(pending_path, create_token())
     token = read_text(pending_path)
     members = asyncio.run(HttpsChannel(client, code.hub_url, lambda: code.token).call(JoinSite(hash_token(token))))

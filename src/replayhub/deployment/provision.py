@@ -66,7 +66,7 @@ def provision_network(directory: Path, inventory: Inventory) -> None:
     authority = create_authority(f"replayhub network {network_id}")
     network = Network(network_id, authority.certificate_pem, [*members, *credentials])
 
-    directory.mkdir(parents=True, exist_ok=True)
+    directory.mkdir(mode=0o755, parents=True, exist_ok=True)
     write_private_file(directory / AUTHORITY_KEY_NAME, authority.key_pem)
     kit = Kit(
         version=1,
@@ -136,7 +136,7 @@ def _write_credentials(
     path: Path, identity: NodeIdentity, token: str, ca_certificate: str, server: ServerCredentials
 ) -> None:
     directory = NodeDirectory(path)
-    path.mkdir(parents=True)
+    path.mkdir(mode=0o755, parents=True)  # Under any umask, the agents' group cannot replace the credentials.
     directory.write_identity(identity)
     write_private_file(directory.token_path, token)
     write_private_file(directory.ca_path, ca_certificate)

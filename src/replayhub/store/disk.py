@@ -149,6 +149,7 @@ class DiskVolume:
     def __init__(self, root: Path, *, is_durable: bool) -> None:
         self.root = root.resolve()
         self.is_durable = is_durable
+        root.mkdir(mode=0o755, parents=True, exist_ok=True)  # Under any umask, the group cannot replace a shard.
         # R5: temporary files were never published, so no acknowledgement counted them.
         shutil.rmtree(root / "tmp", ignore_errors=True)
         if not (root / "tmp").is_dir():
