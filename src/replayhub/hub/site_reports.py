@@ -46,10 +46,12 @@ class _Summary(NamedTuple):
     version: tuple[int, int]
     disk: DiskVersion
     learned: LearnedSets
+    site_time: float | None
 
 
 def _summarize_report(report: _StoredReport, time: float) -> _Summary:
-    return _Summary(report.status.limit_reasons(), time, report.root_hash, report.version, report.disk, LearnedSets())
+    status = report.status.limit_reasons()
+    return _Summary(status, time, report.root_hash, report.version, report.disk, LearnedSets(), report.time)
 
 
 class SiteReports:
@@ -112,7 +114,7 @@ class SiteReports:
         return SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes)
 
     def list_sites(self) -> list[ReportedSite]:
-        return [ReportedSite(summary.status, summary.time) for summary in self._list_valid_summaries()]
+        return [ReportedSite(item.status, item.time, item.site_time) for item in self._list_valid_summaries()]
 
     def list_active_cursors(self) -> list[DotSet]:
         """Return, from memory, the committed cursors of the active agents.

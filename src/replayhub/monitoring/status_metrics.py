@@ -64,7 +64,7 @@ def generate_samples(status: HubStatus | SiteStatus, now: float) -> Iterator[Sam
         for report in status.sites:
             yield Sample("report_age_seconds", now - report.time, {"node": report.status.name, "role": "site"})
             if now - report.time <= MAX_REPORT_AGE_SECONDS:  # An older one would contradict other hubs' reports.
-                yield from generate_samples(report.status, report.time)
+                yield from generate_samples(report.status, report.site_time or report.time)
     else:
         for agent in status.agents:
             agent_labels = labels | {"agent": agent.name}

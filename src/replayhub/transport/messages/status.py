@@ -104,6 +104,7 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
 class ReportedSite(msgspec.Struct):
     status: SiteStatus
     time: float  # When the hub received it.
+    site_time: float | None = None  # When the site created it, by the site's clock, like the times in `status`.
 
 
 class RetentionStatus(msgspec.Struct):
