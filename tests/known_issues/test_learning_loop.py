@@ -18,7 +18,7 @@ def test_first_delivery_of_a_skipped_segment_is_not_marked_as_redelivered(world)
     assert [segment.redelivered for segment in agent.pull()] == [False]
 
 
-@pytest.mark.xfail(strict=True, raises=LimitExceededError, reason="Rejection limit: the documented loop ends at it")
+@pytest.mark.xfail(strict=True, raises=LimitExceededError, reason="CN13: the loop ends at its 1,001st rejection")
 def test_documented_loop_continues_beyond_the_rejection_limit(world, monkeypatch):
     monkeypatch.setattr("replayhub.site.sessions.MAX_REJECTION_COUNT", 2)
     monkeypatch.setattr("replayhub.Agent", lambda name, kit: world.open_agent(name))

@@ -69,7 +69,7 @@ def test_discard_sent_with_a_withdrawn_site_token_deletes_no_queued_segment(worl
     monkeypatch.setattr(site.node.egress, "may_upload_to", lambda _link: False)
     world.run_coroutine(world.publish_segment(upload))
     world.advance_time(10)
-    site.take_backup()  # It has the segment's ID and the publication's nonce, which a discard must name.
+    site.take_backup()  # A leaked backup has the site's token, and the publication that a discard must name.
     discards = [publication.create_discard() for publication in site.node.outbox.list_publications([upload.id])]
     site.crash()
     for hub in world.hubs:
