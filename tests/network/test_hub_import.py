@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from replayhub.transport.messages.admin import RemoveHub
-from tests.harness import create_segment, upload_segment
+from tests.harness import create_segment, upload_segment, wait_until
 from tests.network.test_removal_safety import import_directory, wait_for_links
 
 
@@ -28,9 +28,12 @@ def test_file_that_the_disks_catalog_lacks_is_an_error(abandoned):
     network, hub, segment_id = abandoned
     hub.damage_database()
     hub.start()  # It begins an empty catalog.
-    hub.kill()
+    wait_until(lambda: hub.get_status().state == "recovering")
+    hub.stop()
 
-    assert list(import_directory(network, hub, expected_exit_code=1)["errors"]) == [segment_id]
+    result = import_directory(network, hub, expected_exit_code=1)
+
+    assert (result["unsaved_count"], list(result["errors"])) == (1, [segment_id])
 
 
 def test_later_schema_does_not_refuse_a_saved_segment(abandoned, tmp_path):

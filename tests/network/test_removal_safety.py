@@ -94,7 +94,7 @@ def test_import_replaces_damaged_replicas(start_network):
     assert holder.get_segment_path(segment.id).read_bytes() == b"".join(segment.buffers)
 
 
-def test_import_names_listed_segments_whose_prune_was_abandoned(start_network):
+def abandon_prune(start_network):
     network = start_network(4, 1, use_proxy=True)
     segment_ids = publish_saved(network.open_agent("writer"), 2)
     network.wait_until_listed(segment_ids)
@@ -104,10 +104,24 @@ def test_import_names_listed_segments_whose_prune_was_abandoned(start_network):
     for hub in removed:
         hub.kill()
         network.hubs[0].channel.call(RemoveHub(hub.name, is_dead=True, abandon_last_copies=True))
+    return network, removed[0], segment_ids[0]
 
-    assert list(import_directory(network, removed[0], expected_exit_code=1)["errors"]) == segment_ids[:1]
-    network.hubs[0].channel.call(PruneSegments(segment_ids[:1], "recalled"))
-    assert import_directory(network, removed[0])["errors"] == {}
+
+def test_import_names_listed_segments_whose_prune_was_abandoned(start_network):
+    network, removed_hub, pruned_id = abandon_prune(start_network)
+
+    assert list(import_directory(network, removed_hub, expected_exit_code=1)["errors"]) == [pruned_id]
+    network.hubs[0].channel.call(PruneSegments([pruned_id], "recalled"))
+    assert import_directory(network, removed_hub)["errors"] == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The operator must repeat an abandoned prune.")
+def test_import_applies_an_abandoned_prune(start_network):
+    network, removed_hub, pruned_id = abandon_prune(start_network)
+
+    import_directory(network, removed_hub, expected_exit_code=None)
+
+    assert pruned_id not in network.hubs[0].list_segment_ids()
 
 
 def test_removal_that_does_not_fit_is_refused_and_a_stop_is_reported(start_network, rebuild_on_small_disk):  # noqa: F811

@@ -3,11 +3,12 @@
 import asyncio
 
 from replayhub.transport.messages.admin import RemoveHub
+from tests.harness.caps import SMALL_CAP, restart_hubs
 from tests.harness.scripted_world import run_script
-from tests.simulation.test_cap_consent import SEGMENT_COUNT, SMALL_CAP, hub_options, restart_hubs  # noqa: F401
+from tests.simulation.test_cap_consent import SEGMENT_COUNT
 
 
-def test_drain_cancels_itself_when_a_large_successor_is_removed(hub_options):  # noqa: F811
+def test_drain_cancels_itself_when_a_large_successor_is_removed(hub_options):
     async def run_scenario(world):
         remaining, dead, small, leaving = world.hubs
         await restart_hubs([small], hub_options, SMALL_CAP)
