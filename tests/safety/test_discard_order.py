@@ -293,3 +293,20 @@ def test_removal_after_a_recovery_fences_the_agent(run_scenario):
         await scenario.call(OpenAgent("learner", "new-process"))
 
     run_scenario(script)
+
+
+def test_discard_finds_the_file_of_a_failed_publication(run_scenario, monkeypatch):
+    def fail_sync(*_):
+        raise UnavailableError("The directory sync failed.")
+
+    async def script(scenario):
+        world, upload = scenario.world, scenario.upload
+        with monkeypatch.context() as patch:
+            patch.setattr(scenario.site.node.durable_files.volume, "sync_names", fail_sync)
+            with pytest.raises(UnavailableError, match="directory sync"):
+                await world.create_channel(scenario.site).put_segment(upload, world.read_chunks(upload))
+        await scenario.discard_segment()
+        await scenario.restart_site()
+        assert await scenario.resume_uploads() == "deleted"
+
+    run_scenario(script)

@@ -1,5 +1,6 @@
 """The durable queue of segments that are not saved yet, and the record of what this site's agents published."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
@@ -220,17 +221,22 @@ class Outbox:
         repeats = [item for item in self.list_publications([upload.id]) if item.agent == upload.agent]
         while self.records.is_discarded(publication) or publication.file_name in {item.file_name for item in repeats}:
             publication.time += 1e-6  # The wall clock has repeated a value.
-        await incoming.publish_durably(self._insert_rows([publication]))
+        if len(repeats) >= MAX_REPEAT_COUNT:  # The first record attributes the segment, so it stays.
+            await self._remove_publications(self.entries.get(upload.id) or self.lost_entries[upload.id], repeats[1:2])
         try:
+            await incoming.publish_durably(self._insert_rows([publication]))
             # These report a missing file as a loss, so they are written after its name and before its receipt.
             await gather_all(
                 self.records.store_publications([publication]),
                 self._database.execute(_INSERT_UNSAVED, upload.id, upload.size),
             )
-        finally:  # The next start would queue the file too.
-            self._insert_entry(upload, [publication], self._files.volume.get_status(upload.id))
-        if len(repeats) >= MAX_REPEAT_COUNT:  # The first record attributes the segment, so it stays.
-            await self._remove_publications(self.entries[upload.id], repeats[1:2])
+        except (UnavailableError, asyncio.CancelledError):
+            if upload.id not in self.entries and self._files.volume.get_status(upload.id):
+                self._insert_entry(upload, [publication])  # The next start would queue it, so a recall must find it.
+            elif entry := self.entries.get(upload.id):
+                entry.set_publications([*entry.publications, publication])  # Its record may exist.
+            raise
+        self._insert_entry(upload, [publication], self._files.volume.get_status(upload.id))
 
     async def _remove_publications(self, entry: OutboxEntry, publications: list[Publication]) -> None:
         await self.records.delete_publications(publications)
