@@ -6,4 +6,4 @@
 - **Fix:** the number of clocks that may be wrong comes from the whole network (`compute_time_bounds`), and an add carries the
   latest time that is then possible.
 - **Test:** `tests/network/test_unheard_clocks.py::test_slow_clocks_that_are_most_of_those_heard_set_no_segment_time`.
-- **Cost:** while a hub hears at most half of the clocks, one fast clock dates its segments late.
+- **Cost:** while a hub hears at most half of the clocks, one fast hub clock dates its segments late.

@@ -5,4 +5,4 @@
 - **Cause:** the network's time errs late, which is safe for an add, but the command used it as the present.
 - **Fix:** the command uses the earliest possible time of `compute_time_bounds`.
 - **Test:** `tests/network/test_unheard_clocks.py::test_fast_clock_that_is_half_of_those_heard_prunes_nothing`.
-- **Cost:** while at most half of the clocks are heard, one slow clock makes `--older-than` prune less, and `--until` is refused.
+- **Cost:** while at most half of the clocks are heard, one slow hub clock makes `--older-than` prune less, and `--until` is refused.

@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from replayhub.transport.messages.status import ListSegments
 from tests.harness import publish_saved, wait_until
 from tests.harness.node import CLOCK_SKEW_DIRECTORY
@@ -38,3 +40,13 @@ def test_fast_clock_that_is_half_of_those_heard_prunes_nothing(start_network, mo
     monkeypatch.setenv("CLOCK_OFFSET_SECONDS", str(OFFSET_SECONDS))  # The command runs on the host of that hub.
     network.run_admin_cli("prune", "--older-than", "7d", "--reason", "old", "--yes")
     assert len(network.hubs[0].list_segment_ids()) == 1
+
+
+@pytest.mark.parametrize("offset_seconds", [OFFSET_SECONDS, -OFFSET_SECONDS])
+def test_one_site_clock_does_not_overrule_hubs_that_agree(create_network, offset_seconds):
+    network = create_network(2, 5)
+    network.sites[0].set_clock_offset(offset_seconds)
+    start_nodes([*network.hubs, network.sites[0]])
+    wait_until(lambda: all("site-1" in hub.get_status().clock_offsets for hub in network.hubs))
+    publish_saved(network.open_agent("writer"))
+    network.run_admin_cli("prune", "--older-than", "0.001s", "--dry-run", "--expect-count", 1)

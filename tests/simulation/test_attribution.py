@@ -108,12 +108,12 @@ def test_adopted_file_is_reported_and_stays_unlisted_until_its_site_uploads_it()
         assert list_publishers(world, segment_id) == set()
         holders = world.list_holders(segment_id)
         assert len(holders) == 2
-        assert (await world.create_channel(holders[0]).call(GetStatus())).unlisted_ids == [segment_id]
+        assert (await world.create_channel(holders[0]).call(GetStatus())).unlisted_ids == {"unknown": [segment_id]}
 
         await world.publish_segment(world.create_upload(0))
         await world.wait_until_settled()
         assert list_publishers(world, segment_id) == {("site-0", "producer")}
-        assert (await world.create_channel(holders[0]).call(GetStatus())).unlisted_ids == []
+        assert (await world.create_channel(holders[0]).call(GetStatus())).unlisted_ids == {}
 
     run_script(script)
 

@@ -13,7 +13,14 @@ from replayhub.cli import options
 from replayhub.cli.output import Progress, print_result, require_confirmation
 from replayhub.client.clocks import compute_prune_cutoff
 from replayhub.client.network import NetworkClient
-from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, catch_up_catalog, wait_for_propagation
+from replayhub.client.pruning import (
+    PrunePlan,
+    PrunePreview,
+    SegmentIdSet,
+    catch_up_catalog,
+    check_unlisted_replicas,
+    wait_for_propagation,
+)
 from replayhub.client.selectors import check_names, iterate_hub_names
 from replayhub.errors import ConflictError, NotFoundError, UnavailableError
 from replayhub.names import validate_segment_id
@@ -115,6 +122,8 @@ def command(
     print_result(result, summary, as_json=as_json)
     if incompleteness:
         raise UnavailableError(f"Further segments may match, because {incompleteness}, and run the command again.")
+    if sites:
+        check_unlisted_replicas(client, sites)
 
 
 def _read_ids(arguments: Iterable[str], lines: Iterable[str]) -> Iterator[str]:

@@ -48,7 +48,8 @@ def compute_prune_cutoff(client: NetworkClient, until: float | None, min_age_sec
         raise ConflictError("A hub does not report the network's time. Upgrade every hub before pruning by time.")
     # A hub's time errs late, which is safe for a new segment. A prune needs a present that errs early.
     readings = {name: (hub.network_time or 0.0) + offset for hub in hubs for name, offset in hub.clock_offsets.items()}
-    network_time = min(network_time, compute_time_bounds(readings.values(), client.settings)[0])
+    hub_times = [readings.pop(hub.name) for hub in hubs]
+    network_time = min(network_time, compute_time_bounds(hub_times, readings.values(), client.settings)[0])
     if (
         until is not None and own_time - network_time > MAX_SKEW_SECONDS
     ):  # A script may have derived it from this clock.

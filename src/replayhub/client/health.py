@@ -100,9 +100,10 @@ def describe_losses(hub: HubStatus) -> str:
 
 
 def _describe_unlisted(hub: HubStatus) -> str:
+    named_ids = [segment_id for group in hub.unlisted_ids.values() for segment_id in group]
     return (
         f"{hub.name} has replicas that it cannot list, because their site is unknown or a schema refuses them: "
-        f"{_format_ids(hub.unlisted_count, hub.unlisted_ids)}. "
+        f"{_format_ids(hub.unlisted_count, named_ids)}. "
         "Start any stopped site, change the schema, or prune their IDs."
     )
 

@@ -13,7 +13,7 @@ from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient
-from replayhub.errors import NotFoundError, UnavailableError
+from replayhub.errors import ConflictError, NotFoundError, UnavailableError
 from replayhub.transport.messages.admin import (
     CatchUpCatalog,
     GetPrunePropagation,
@@ -116,6 +116,16 @@ def catch_up_catalog(hub: HubConnection) -> str | None:
     if names:
         return f"these hubs are down, not ready or cut off from {hub.name}: {', '.join(names)}. Reconnect them"
     return None
+
+
+def check_unlisted_replicas(client: NetworkClient, site_names: Iterable[str]) -> None:
+    """Raise ConflictError if hubs keep interrupted uploads of these sites, which a later schema could list."""
+    groups = [hub.unlisted_ids for hub in client.rank_hubs()]
+    if segment_ids := {item for name in site_names for group in groups for item in group.get(name, ())}:
+        raise ConflictError(
+            "Hubs also keep unlisted uploads of the selected sites, which no selector matches and a change of the "
+            f"schemas would list. To recall them, prune these IDs: {' '.join(sorted(segment_ids))}"
+        )
 
 
 def wait_for_propagation(client: NetworkClient, hub_name: str) -> Propagation:

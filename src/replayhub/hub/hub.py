@@ -2,7 +2,6 @@
 
 import contextlib
 import functools
-import itertools
 from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -310,7 +309,7 @@ class Hub(Node):
             lost_count=self.replicas.index.count_missing(LOST),
             lost_ids=self.replicas.index.list_lost_ids(status.MAX_NAMED_LOST_COUNT),
             unlisted_count=len(self.upload_completer.blocked),
-            unlisted_ids=list(itertools.islice(self.upload_completer.blocked, status.MAX_NAMED_LOST_COUNT)),
+            unlisted_ids=self.upload_completer.group_blocked_ids(status.MAX_NAMED_LOST_COUNT),
             is_counting_copies=bool(self.catalog.get_totals().live_count)
             and not (self.census.is_complete and self.scrubber.has_checked_sizes),
             storage_faults=self._list_storage_faults(),

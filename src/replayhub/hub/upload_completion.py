@@ -30,7 +30,7 @@ class UploadCompleter:
     """
 
     def __init__(self, catalog: Catalog, replicas: ReplicaStore, surveyor: Surveyor, author: RecordAuthor) -> None:
-        self.blocked: dict[str, SegmentHeader | None] = {}  # By ID, with the header if the schemas refused it.
+        self.blocked: dict[str, tuple[str, SegmentHeader | None]] = {}  # By ID: the site, and any refused header.
         self._catalog = catalog
         self._replicas = replicas
         self._surveyor = surveyor
@@ -40,10 +40,17 @@ class UploadCompleter:
         catalog.add_listeners.append(lambda transaction, adds: self._unblock_ids(transaction, [add.id for add in adds]))
         catalog.prune_listeners.append(self._unblock_ids)
 
+    def group_blocked_ids(self, max_group_size: int) -> dict[str, list[str]]:
+        """Return the first blocked IDs of each site."""
+        groups: dict[str, list[str]] = {}
+        for segment_id, (site, _) in self.blocked.items():
+            if len(group := groups.setdefault(site, [])) < max_group_size:
+                group.append(segment_id)
+        return groups
+
     def enqueue_if_overdue(self, unlisted: Replica, other_holders: Set[str]) -> None:
-        if unlisted.attempt_count < MIN_ATTEMPT_COUNT or self._block_if_refused(
-            unlisted, self.blocked.get(unlisted.id)
-        ):
+        _, header = self.blocked.get(unlisted.id, (None, None))
+        if unlisted.attempt_count < MIN_ATTEMPT_COUNT or self._block_if_refused(unlisted, header):
             return
         if other_holders and len(self._queue) < SURVEY_BATCH_SIZE:
             self._queue[unlisted.id] = unlisted, sorted(other_holders)
@@ -67,7 +74,7 @@ class UploadCompleter:
         if reason := self._find_refusal_reason(unlisted, header):
             if unlisted.id not in self.blocked:
                 logger.warning("The replica of %s is kept, but not listed. %s", unlisted.id, reason)
-            self.blocked[unlisted.id] = header
+            self.blocked[unlisted.id] = unlisted.site, header
         return reason is not None
 
     def _find_refusal_reason(self, unlisted: Replica, header: SegmentHeader | None) -> str | None:

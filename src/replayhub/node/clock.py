@@ -10,12 +10,14 @@ from replayhub.node.links import HubLinks
 MAX_READING_AGE_SECONDS = 600.0
 
 
-def compute_time_bounds(readings: Collection[float], settings: Settings) -> tuple[float, float]:
-    """Return the earliest and the latest possible time, if one reading and most of the network's clocks are right."""
-    clock_count = max(len(readings), len(settings.list_members()) + len(settings.list_site_names()))
-    max_wrong_count = min((clock_count - 1) // 2, len(readings) - 1)
-    times = sorted(readings)
-    return times[-1 - max_wrong_count], times[max_wrong_count]
+def compute_time_bounds(
+    hub_times: Collection[float], site_times: Collection[float], settings: Settings
+) -> tuple[float, float]:
+    """Return the earliest and the latest possible time, if one of `hub_times` and most of all clocks are right."""
+    times = sorted([*hub_times, *site_times])
+    clock_count = max(len(times), len(settings.list_members()) + len(settings.list_site_names()))
+    max_wrong_count = min((clock_count - 1) // 2, len(times) - 1)
+    return max(times[-1 - max_wrong_count], min(hub_times)), min(times[max_wrong_count], max(hub_times))
 
 
 class NetworkClock:
@@ -39,7 +41,7 @@ class NetworkClock:
 
     def get_save_time(self, settings: Settings) -> float:
         """Return the time for an add. In a partition, a minority of slow clocks can be most of those that are heard."""
-        _, latest_time = compute_time_bounds([*self._list_hub_times(), *self.get_site_times().values()], settings)
+        _, latest_time = compute_time_bounds(self._list_hub_times(), self.get_site_times().values(), settings)
         return max(self.get_time(), latest_time)
 
     def get_site_times(self) -> dict[str, float]:

@@ -134,7 +134,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     lost_count: int = 0  # Segments that this hub should hold, and of which no member has a copy.
     lost_ids: list[str] = []  # The first MAX_NAMED_LOST_COUNT of them.
     unlisted_count: int = 0  # Replicas that cannot be listed: their site is unknown, or the schemas refuse them.
-    unlisted_ids: list[str] = []  # The first MAX_NAMED_LOST_COUNT of them.
+    unlisted_ids: dict[str, list[str]] = {}  # The first MAX_NAMED_LOST_COUNT of each site.
     reclaimable_cache_bytes: int = 0  # `cache_bytes` if the cache is on the file system of the replicas.
     is_counting_copies: bool = False  # `under_replicated_count` and `lost_count` may still be too low.
     storage_faults: list[str] = []  # Sentences on what keeps the hub from checking or repairing replicas.
