@@ -3,6 +3,8 @@
 - **Found by** a model that read the documents and the journal.
 - **Symptom:** carried-over segments were saved as `unknown`, and a removed agent was listed again.
 - **Cause:** only the database named agents, and a recovery kept every cursor of its backup.
-- **Fix:** the publication's record names the agent. A recovery removes agents that a later report omits.
+- **Fix:** the publication's record names the agent. A recovery removes agents that a later report names as removed.
+  Inferring that from an agent's absence fenced one that a rebuilt site had never known (simulator seed 1017, with caps).
 - **Test:** `tests/safety/test_discard_order.py::test_every_combination_of_backups`, `test_removed_agent_stays_removed_after_a_restore`.
-- **Cost:** `agent remove` waits for the reachable hubs. A restore still undoes a removal that reached none.
+- **Cost:** `agent remove` waits for the reachable hubs. A restore still undoes a removal that reached none,
+  or that is not among the 1,000 that a report names.

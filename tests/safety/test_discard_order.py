@@ -310,3 +310,19 @@ def test_discard_finds_the_file_of_a_failed_publication(run_scenario, monkeypatc
         assert await scenario.resume_uploads() == "deleted"
 
     run_scenario(script)
+
+
+def test_restore_keeps_an_agent_that_a_rebuilt_site_never_knew(run_scenario):
+    async def script(scenario):
+        world, site = scenario.world, scenario.site
+        world.partition_machines([site])
+        await scenario.call(OpenAgent("learner", "old-session"))
+        backup = scenario.take_backup()
+        site.replace_disk()
+        world.network.dropped_pairs.clear()
+        await scenario.restart_site()
+        await site.process.start_task(site.node.reporter.sync_reports())
+        await scenario.restore_site(backup, backup)
+        assert [agent.name for agent in site.node.get_status().agents] == ["learner"]
+
+    run_scenario(script)

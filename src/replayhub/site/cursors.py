@@ -73,6 +73,10 @@ class CursorStore:
         sql = "SELECT 1 FROM removed_agents WHERE agent = ?"
         return agent_name not in self.by_agent and bool(self._database.query(sql, agent_name))
 
+    def list_removed(self, limit: int) -> list[str]:
+        sql = "SELECT agent FROM removed_agents EXCEPT SELECT agent FROM cursors LIMIT ?"
+        return [name for (name,) in self._database.query(sql, limit)]
+
     async def remove(self, cursor: Cursor) -> None:
         """R14: `handed` outlives the cursor, so a later use of the name gets nothing twice as unseen."""
 

@@ -144,9 +144,9 @@ class SiteRecovery:
             )
 
     def _was_removed(self, cursor: Cursor, later_report: SiteReport) -> bool:
-        """A report names every agent of its time. An agent that has opened since this start is later than it."""
+        """Absence from a report proves no removal. An agent that has opened since this start is later than it."""
         has_opened = cursor.session is not None and cursor.session.id not in self._initial_session_ids
-        return cursor.agent not in later_report.committed_cursors and not has_opened
+        return cursor.agent in later_report.removed_agents and not has_opened
 
     def _apply_report(self, cursor: Cursor, report: SiteReport | None) -> Cursor:
         for agent in report.status.agents if report else ():

@@ -14,7 +14,7 @@ from replayhub.site.cursors import CursorStore
 from replayhub.site.report_contents import CursorExporter
 from replayhub.transport.messages.base import normalize_reason
 from replayhub.transport.messages.replication import Discard, GetSiteReport, SiteReport, StoreSiteReport
-from replayhub.transport.messages.status import SiteStatus
+from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -119,5 +119,8 @@ class Reporter:
             status, cursors = self._get_status().limit_reasons(), list(self._cursors.by_agent.values())
             version = node.disk.recovery_count, node.disk.get_version()
             withdrawals = node.database.get_value(DISCARDS_KEY, list[Discard]) or [], self._tokens.revoked_hashes
+            removed_names = self._cursors.list_removed(MAX_AGENT_COUNT)
             committed, rejected, self._omitted_names = await self._exporter.export_cursors(cursors)
-        return SiteReport(status, committed, *version, *withdrawals, rejected, time=node.environment.get_wall_time())
+        return SiteReport(
+            status, committed, *version, *withdrawals, rejected, node.environment.get_wall_time(), removed_names
+        )
