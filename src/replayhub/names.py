@@ -51,13 +51,15 @@ def parse_address(address: str) -> tuple[str, int]:
     with contextlib.suppress(ValueError):
         parts = urlsplit(f"//{address}")
         if parts.hostname and parts.port and parts.netloc == address:
+            parts.hostname.encode("idna")  # As in `getaddrinfo`, an empty or oversized label raises UnicodeError.
             return parts.hostname, parts.port
     raise InvalidRequestError(f"Invalid address {address!r:.100}: expected HOST:PORT, as in 0.0.0.0:7400.")
 
 
 def validate_address(address: str) -> str:
     """Return `address` if it is a HOST:PORT that can also appear in a URL and a certificate."""
-    parse_address(address)
+    if parse_address(address)[0].endswith("."):
+        raise InvalidRequestError(f"Invalid address {address!r:.100}: write the host name without its trailing dot.")
     if not _ADDRESS_PATTERN.fullmatch(address):
         raise InvalidRequestError(f"Invalid address {address!r:.100}: write HOST:PORT with an ASCII host name.")
     return address

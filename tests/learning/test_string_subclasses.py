@@ -1,8 +1,9 @@
 """Names and IDs may be NumPy strings, as `Generator.choice` returns them."""
 
 import numpy as np
+import pytest
 
-from replayhub import ReplayBuffer
+from replayhub import InvalidRequestError, ReplayBuffer
 from tests.harness import create_arrays, publish_saved
 
 
@@ -18,3 +19,8 @@ def test_calls_accept_numpy_strings(shared_network, unique_name):
     assert reader.get_segment(segment_id).id == segment_id
     agent.reject(segment_id, "invalid")
     assert reader.find_excluded([segment_id]) == {segment_id}
+
+
+def test_buffer_refuses_an_id_that_its_checkpoint_cannot_hold():
+    with pytest.raises(InvalidRequestError, match="segment_id"):
+        ReplayBuffer(2000).add_arrays(7, "liver", "site", create_arrays())

@@ -53,7 +53,7 @@ def test_a_corrupt_file_raises_only_documented_errors(input_path):
 
 def test_object_arrays_are_not_unpickled(tmp_path):
     np.savez(tmp_path / "input.npz", info=np.array([{}]))
-    with pytest.raises(InvalidSegmentError, match="numeric arrays"):
+    with pytest.raises(InvalidSegmentError, match="numeric arrays: member 'info"):
         load_arrays(tmp_path / "input.npz")
 
 
@@ -79,3 +79,15 @@ def test_unreadable_paths_are_refused(tmp_path, name, expected_message):
     (tmp_path / "empty").touch()
     with pytest.raises(InvalidSegmentError, match=expected_message):
         load_arrays(tmp_path / name)
+
+
+def test_another_version_of_the_segment_format_is_refused(tmp_path):
+    safetensors.numpy.save_file(ARRAYS, tmp_path / "input", {"format": "replayhub/2"})
+    with pytest.raises(InvalidSegmentError, match="replayhub/2"):
+        load_arrays(tmp_path / "input")
+
+
+def test_refusal_of_another_file_type_names_the_remedy(tmp_path):
+    np.save(tmp_path / "input.npy", ARRAYS["reward"])
+    with pytest.raises(InvalidSegmentError, match=r"numpy\.savez"):
+        load_arrays(tmp_path / "input.npy")

@@ -21,16 +21,20 @@ class Learner:
         self._pull_numbers = itertools.count(1)
         self._batch_number = 1
 
-    async def pull_entries(self, limit=512, **options):
+    async def iterate_entries(self, limit=512, **options):
         await self._channel.call(OpenAgent(self._name, "session"))
-        entries, pull_number, is_finished = [], next(self._pull_numbers), False
-        while len(entries) < limit and not is_finished:
-            arguments = self._name, "session", self._batch_number, pull_number, limit - len(entries)
+        pull_number, is_finished = next(self._pull_numbers), False
+        while limit > 0 and not is_finished:
+            arguments = self._name, "session", self._batch_number, pull_number, limit
             batch = await self._channel.call(Pull(*arguments, wait_seconds=5, **options))
-            entries += [delivery.segment for delivery in batch.deliveries]
             assert not any(delivery.redelivered for delivery in batch.deliveries)
             self._batch_number, is_finished = batch.next_batch_number, batch.is_finished
-        return entries
+            limit -= len(batch.deliveries)
+            for delivery in batch.deliveries:
+                yield delivery.segment
+
+    async def pull_entries(self, limit=512, **options):
+        return [entry async for entry in self.iterate_entries(limit, **options)]
 
     async def pull_ids(self, limit=512, **options):
         return [entry.id for entry in await self.pull_entries(limit, **options)]
@@ -40,6 +44,11 @@ def set_cache_size(world, segment_count):
     site = world.sites[0].node
     site.options = replace(site.options, cache_bytes=segment_count * SEGMENT_BYTES)
     return site
+
+
+async def read_segment(world, segment_id):
+    async with world.create_channel(world.sites[0]).get_segment(segment_id) as download:
+        return b"".join([chunk async for chunk in download.chunks])
 
 
 async def save_segment(world, task="liver", site_index=1, upload=None):

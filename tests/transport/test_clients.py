@@ -56,13 +56,14 @@ def call_through_proxy(request, monkeypatch):
         yield lambda proxy_url: request.param(proxy_url, "https://{}:{}".format(*hub.getsockname()))
 
 
-def test_proxy_url_without_a_scheme_is_http(call_through_proxy):
+@pytest.mark.parametrize(("password", "encoded"), [("a%23b", "dXNlcjphI2I="), ("%E2%82%AC", "dXNlcjrigqw=")])
+def test_proxy_url_without_a_scheme_is_http(call_through_proxy, password, encoded):
     with socket.create_server(("127.0.0.1", 0)) as proxy, ThreadPoolExecutor() as executor:
-        call = executor.submit(call_through_proxy, "user:a%23b@{}:{}".format(*proxy.getsockname()))
+        call = executor.submit(call_through_proxy, "user:{}@{}:{}".format(password, *proxy.getsockname()))
         proxy.settimeout(30)
         with proxy.accept()[0] as connection, connection.makefile("rb") as request:
             assert request.readline().startswith(b"CONNECT 127.0.0.2:")
-            assert http.client.parse_headers(request)["proxy-authorization"] == "Basic dXNlcjphI2I="
+            assert http.client.parse_headers(request)["proxy-authorization"] == f"Basic {encoded}"
         assert isinstance(call.exception(), UnreachableError)
 
 

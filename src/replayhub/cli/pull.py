@@ -1,5 +1,7 @@
 """`replayhub pull`."""
 
+import signal
+import sys
 from pathlib import Path
 
 import click
@@ -35,6 +37,8 @@ def command(
     """
     from replayhub.client.agent import Agent
 
+    # The default action would leave a temporary file with segment data.
+    signal.signal(signal.SIGTERM, lambda signal_number, _frame: sys.exit(128 + signal_number))
     segment_count = segment_bytes = 0
     with Agent(agent_name, kit_path, timeout=timeout_seconds) as agent, Progress() as progress:
         _create_durable_directory(output_directory.absolute())

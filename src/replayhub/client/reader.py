@@ -66,7 +66,7 @@ class Reader:
         seed: int | None = None,
         tasks: str | Iterable[str] | None = None,
     ) -> list[Segment]:
-        """Return `count` listed segments in random order, or none if none is listed. Rejected ones are omitted.
+        """Return `count` listed segments in random order, or none if none is listed. Omits rejected and lost ones.
 
         By default, `count` is split evenly among tasks, and within a task among sites. A segment repeats only if its
         task and site have fewer segments than their share. While the site's catalog is unchanged, a `seed` gives the

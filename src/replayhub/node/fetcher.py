@@ -12,6 +12,7 @@ from typing import Any
 from replayhub.catalog.catalog import Catalog
 from replayhub.concurrency import RateLimiter, Signal, cancel_tasks
 from replayhub.errors import (
+    AuthenticationError,
     InvalidRequestError,
     NotFoundError,
     ReplayHubError,
@@ -148,6 +149,8 @@ class SegmentFetcher:
             if add:
                 return UnavailableError(f"No reachable hub holds segment {partial.id}.")
             return NotFoundError(f"There is no segment {partial.id}.")
+        except AuthenticationError as error:  # The reader would take it for a refusal of its own token.
+            return UnavailableError(f"A hub refuses this node's token for segment {partial.id}. {error}")
         except ReplayHubError as error:
             return error
         finally:

@@ -8,20 +8,23 @@ import numpy as np
 import safetensors.numpy
 
 from replayhub.errors import InvalidSegmentError, LimitExceededError
-from replayhub.segment.header import NAME_SEPARATOR, validate_size
+from replayhub.segment.header import FORMAT, NAME_SEPARATOR, validate_size
 
 _ZIP_MAGIC = b"PK\x03\x04"
+_SAFETENSORS_HEADER_OFFSET = 8
 
 
 def load_arrays(path: Path) -> dict[tuple[str, ...], Any]:
     """Return the columns of a file. A name such as "next/observation" becomes a nested column."""
     try:
         with path.open("rb") as file:
-            is_npz = file.read(len(_ZIP_MAGIC)) == _ZIP_MAGIC
+            prefix = file.read(_SAFETENSORS_HEADER_OFFSET + 1)
+        if not (is_npz := prefix.startswith(_ZIP_MAGIC)) and prefix[_SAFETENSORS_HEADER_OFFSET:] != b"{":
+            raise InvalidSegmentError(f"{path} is not an npz or safetensors file. Save its arrays with numpy.savez.")
         arrays = _load_npz(path) if is_npz else _load_safetensors(path)
     except OSError as error:
         raise InvalidSegmentError(f"Cannot read {path}: {error.strerror or error}.") from error
-    except LimitExceededError:
+    except (InvalidSegmentError, LimitExceededError):
         raise
     except Exception as error:  # The parsers also raise undocumented types, such as RuntimeError and TokenError.
         raise InvalidSegmentError(f"{path} is not an npz or safetensors file of numeric arrays: {error}") from error
@@ -47,4 +50,8 @@ def _read_member(archive: zipfile.ZipFile, name: str) -> Any:
 
 def _load_safetensors(path: Path) -> dict[str, Any]:
     validate_size(path.stat().st_size)
+    with safetensors.safe_open(path, "numpy") as file:
+        file_format = (file.metadata() or {}).get("format", FORMAT)
+    if file_format.startswith("replayhub/") and file_format != FORMAT:
+        raise InvalidSegmentError(f"{path} has the format {file_format!r:.50}, but this release reads {FORMAT!r}.")
     return safetensors.numpy.load_file(path)

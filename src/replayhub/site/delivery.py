@@ -58,7 +58,7 @@ class Deliverer:
                     self._node.check_ready()
                     with contextlib.suppress(ConflictError):  # A later pull may be the first to receive this batch.
                         self._get_scan(cursor, request)
-                    return self._repeat_batch(cursor, session)
+                    return self._repeat_batch(cursor, session, PullFilter.from_names(request.tasks, request.sites))
                 scan = self._get_scan(cursor, request)
                 scan.skip_rejected(cursor)
                 has_advanced = scan.examine_next(cursor)
@@ -107,10 +107,13 @@ class Deliverer:
         scan.mark_delivered(batch)
         return [self._create_delivery(item.add, is_redelivered=flags[key]) for key, item in batch.items()]
 
-    def _repeat_batch(self, cursor: Cursor, session: Session) -> PullBatch:
+    def _repeat_batch(self, cursor: Cursor, session: Session, pull_filter: PullFilter) -> PullBatch:
+        def rank_add(add: Add) -> tuple[bool, float]:
+            return not pull_filter.matches(add), add.time  # `PullScan` selects the earliest add that matches.
+
         live = self._node.catalog.look_up(session.batch).adds
         deliveries = [
-            self._create_delivery(next(iter(live[segment_id].values())), is_redelivered=is_redelivered)
+            self._create_delivery(min(live[segment_id].values(), key=rank_add), is_redelivered=is_redelivered)
             for segment_id, is_redelivered in session.batch.items()
             if segment_id in live and segment_id not in cursor.rejections
         ]

@@ -11,6 +11,7 @@ from replayhub.concurrency import KeyedLock, Signal, gather_all
 from replayhub.errors import LimitExceededError, NotFoundError, OutboxFullError, StorageFullError, UnavailableError
 from replayhub.names import UNKNOWN_NAME
 from replayhub.node.base import Node
+from replayhub.segment.header import validate_size
 from replayhub.site.lost_segments import LostSegments
 from replayhub.site.publication_records import ID_PREFIX_LENGTH, Publication, PublicationRecords
 from replayhub.site.reporter import DISCARDS_KEY
@@ -183,9 +184,12 @@ class Outbox:
 
     async def enqueue(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         self._node.catalog.check_not_pruned(upload.id)
+        size = validate_size(upload.size)  # Before the cache evicts anything for it.
         if self._is_saved_repeat(upload.id):
             await self._receive_repeat(upload, chunks)
             return UploadResult("queued")  # P1: its add is in effect, so its receipt is "saved" already.
+        if size > self.capacity_bytes:
+            raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self.capacity_bytes} bytes.")
         await self._node.cache.reclaim_space(0, extra_disk_bytes=upload.size)
         await self._wait_for_space(upload.id, upload.size)
         time = self._node.environment.get_wall_time()
@@ -253,9 +257,6 @@ class Outbox:
                 self.arrivals.pop(incoming, None)
 
     async def _wait_for_space(self, segment_id: str, size: int) -> None:
-        if size > self.capacity_bytes:
-            raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self.capacity_bytes} bytes.")
-
         def count_entries() -> int:
             return len(self.entries) + len(self.lost_entries)
 

@@ -84,7 +84,7 @@ class PullScan:
         """Move a bounded number of positions into the window. Return False if there was nothing to do."""
         positions = BitMap64()
         if not self._is_newest_first:
-            positions = (self._unexamined & self._prefetcher.fetched_positions)[:WINDOW_SIZE]
+            positions = _take_oldest(self._unexamined & self._prefetcher.fetched_positions)
         if not positions and len(self._window) < WINDOW_SIZE // 2:
             positions = self._take_newest() if self._is_newest_first else _take_oldest(self._unexamined)
         if not positions:

@@ -5,6 +5,7 @@ from replayhub.node.base import Node
 from replayhub.segment.header import MAX_HEADER_BYTES, decode_header
 from replayhub.site.cursors import CursorStore
 from replayhub.site.delivery import create_delivery
+from replayhub.site.lost_segments import LostSegments
 from replayhub.site.outbox import Outbox
 from replayhub.site.sampling import SegmentSampler
 from replayhub.transport.messages.agent import Delivery
@@ -14,14 +15,17 @@ from replayhub.transport.service import Principal
 
 
 class ReaderRequests:
-    def __init__(self, node: Node, outbox: Outbox, cursors: CursorStore) -> None:
+    def __init__(self, node: Node, outbox: Outbox, cursors: CursorStore, lost_segments: LostSegments) -> None:
         self._node = node
         self._outbox = outbox
         self._cursors = cursors
+        self._lost_segments = lost_segments
         self._sampler = SegmentSampler(node.catalog)
 
     async def handle_sample(self, _principal: Principal, request: SampleSegments) -> list[Delivery]:
-        adds = await self._sampler.sample_adds(request, self._get_rejected_ids(request.agent))
+        lost, cache = self._lost_segments, self._node.cache
+        unreadable_ids = {key for key in lost.list_unavailable() if key in lost and key not in cache}
+        adds = await self._sampler.sample_adds(request, unreadable_ids | self._get_rejected_ids(request.agent))
         return [create_delivery(self._node.cache, SegmentEntry.from_add(add)) for add in adds]
 
     async def handle_find_excluded(self, _principal: Principal, request: FindExcluded) -> list[str]:

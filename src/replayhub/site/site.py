@@ -90,7 +90,7 @@ class Site(Node):
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
         outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
-        reader_requests = ReaderRequests(self, self.outbox, self.cursors)
+        reader_requests = ReaderRequests(self, self.outbox, self.cursors, self.lost_segments)
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self.handle_corruption_report),

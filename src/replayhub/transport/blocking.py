@@ -34,6 +34,7 @@ from replayhub.transport.responses import decode_error, decode_response
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS
 
 DOWNLOAD_CHUNK_BYTES = 1024 * 1024
+MAX_WRITE_BYTES = 1024 * 1024  # The timeout of a socket applies to a whole write, whatever its progress.
 MAX_IDLE_CONNECTION_COUNT = 32  # To one node.
 
 _SOCKET_OPTIONS = (
@@ -87,7 +88,8 @@ def _create_pool(context: ssl.SSLContext, proxy_url: str | None) -> urllib3.Pool
         pool = urllib3.PoolManager(**options)
     else:
         credentials = urllib3.util.parse_url(proxy_url).auth
-        headers = urllib3.make_headers(proxy_basic_auth=credentials and urllib.parse.unquote(credentials))
+        # urllib3 encodes the text as Latin-1, which restores the percent-encoded bytes.
+        headers = urllib3.make_headers(proxy_basic_auth=credentials and urllib.parse.unquote(credentials, "latin-1"))
         pool = urllib3.ProxyManager(proxy_url, proxy_headers=headers, **options)
     pool.pool_classes_by_scheme = {"https": _ConnectionPool}
     return pool
@@ -109,7 +111,12 @@ class BlockingChannel:
 
     def put_segment(self, upload: Upload, chunks: Iterable[Chunk]) -> UploadResult:
         headers = {"content-length": str(upload.size)}
-        with self._open_response("PUT", upload.get_path(), headers, chunks, INACTIVITY_TIMEOUT_SECONDS) as response:
+        parts = (
+            memoryview(chunk)[offset : offset + MAX_WRITE_BYTES]
+            for chunk in chunks
+            for offset in range(0, len(chunk), MAX_WRITE_BYTES)
+        )
+        with self._open_response("PUT", upload.get_path(), headers, parts, INACTIVITY_TIMEOUT_SECONDS) as response:
             return cast("UploadResult", decode_response(self.url, response.status, response.data, UploadResult))
 
     @contextlib.contextmanager

@@ -1,0 +1,24 @@
+"""A terminated `pull` leaves no hidden copy of a segment."""
+
+import signal
+import subprocess
+import sys
+
+from tests.harness import publish_saved
+
+PROGRAM = """
+import os, signal
+from replayhub.cli import main
+os.fsync = lambda _descriptor: signal.raise_signal(signal.SIGTERM)
+main()
+"""
+
+
+def test_sigterm_during_a_write_leaves_no_temporary_file(start_network, tmp_path):
+    network, output_directory = start_network(2, 1), tmp_path / "output"
+    network.wait_until_listed(publish_saved(network.open_agent("producer")))
+    output_directory.mkdir()
+    arguments = ["pull", "--agent", "learner", "--kit", network.get_agent_kit(), "--output", output_directory]
+    result = subprocess.run([sys.executable, "-c", PROGRAM, *arguments])
+    assert list(output_directory.iterdir()) == []
+    assert result.returncode == 128 + signal.SIGTERM
