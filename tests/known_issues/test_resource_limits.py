@@ -1,0 +1,84 @@
+"""Nodes and clients keep working with little disk space or memory, and without spare threads."""
+
+import contextlib
+import functools
+import json
+import os
+import random
+import subprocess
+import sys
+import tracemalloc
+from concurrent.futures import ThreadPoolExecutor, as_completed
+
+import pytest
+
+from replayhub import ReplayBuffer
+from replayhub.errors import WaitTimeoutError
+from replayhub.store.reserve import RESERVE_BYTES, ReserveFile
+from replayhub.transport.messages.admin import PruneSegments
+from tests.harness import create_arrays
+from tests.harness.https import start_request
+from tests.network.test_full_disk import fill_disk, rebuild_on_small_disk  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="AC6: each chunked message counts as 16 MiB")
+def test_five_small_chunked_polls_are_admitted(start_network):
+    network = start_network(2, 1)
+    site, agent = network.sites[0], network.open_agent("producer")
+    network.hubs[0].kill()
+    body = json.dumps({"ids": [agent.publish(create_arrays(), task="liver").segment_id], "wait_seconds": 30}).encode()
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(5) as executor:
+        polls = []
+        for _ in range(5):
+            connection = start_request(site.channel, "POST", "/v1/get-receipts", iter([body]))
+            stack.callback(connection.close)
+            polls.append(executor.submit(connection.getresponse))
+        first_status = next(as_completed(polls)).result().status
+        site.kill()
+    assert first_status == 200
+
+
+@pytest.mark.xfail(strict=True, raises=WaitTimeoutError, reason="HU11: damaged.db keeps the new catalog's space")
+def test_full_hub_rebuilds_a_damaged_catalog(start_network, rebuild_on_small_disk):  # noqa: F811
+    hub = start_network(2, 1).hubs[0]
+    restart_hub = rebuild_on_small_disk(hub)
+    generator = random.Random(0)
+    for _ in range(10):
+        hub.channel.call(PruneSegments([generator.randbytes(32).hex() for _ in range(4096)], "test"))
+    hub.damage_database()
+    # Without the reserves, this small catalog needs more space than is free, as one of over 88 MiB does with them.
+    (hub.data_path / "reserve").unlink(missing_ok=True)
+    fill_disk(filler_path := hub.data_path / "filler")
+    os.truncate(filler_path, filler_path.stat().st_size - 1_000_000)
+    hub.wait_until_ready = functools.partial(hub.wait_until_ready, 15)
+    restart_hub()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33f: the reserve is a sparse file on ZFS")
+def test_reserve_holds_space_if_fallocate_allocates_no_blocks(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "posix_fallocate", lambda descriptor, offset, size: os.ftruncate(descriptor, offset + size))
+    ReserveFile(tmp_path / "reserve").allocate_space()
+    assert (tmp_path / "reserve").stat().st_blocks * 512 >= RESERVE_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33d: blake3 panics if it cannot start a thread")
+def test_large_segment_is_encoded_without_spare_threads():
+    program = "from tests.harness import create_segment; create_segment(5_000_000)"
+    environment = os.environ | {"RUST_MIN_STACK": str(2**60), "PYTHONPATH": os.pathsep.join(sys.path)}  # No stack fits.
+    result = subprocess.run([sys.executable, "-c", program], env=environment, capture_output=True, text=True)
+    assert "PanicException" not in result.stderr
+    result.check_returncode()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K41: pickle makes several copies of the state's bytes")
+def test_saving_a_buffer_needs_at_most_three_times_its_size(tmp_path):
+    torch, buffer = pytest.importorskip("torch"), ReplayBuffer(8_000_000)
+    for index in range(8):
+        buffer.add_arrays(str(index), "liver", "site-1", create_arrays(1_000_000))
+    tracemalloc.start()
+    try:
+        torch.save(buffer.state_dict(), tmp_path / "checkpoint.pt")
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes <= 3 * buffer.max_bytes
