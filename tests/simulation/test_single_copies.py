@@ -310,3 +310,19 @@ def test_damaged_catalog_row_blocks_no_other_repair():
         await wait_for_two_copies(world, [deleted_id, vanished_id], 70)
 
     run_script(run_scenario, hub_count=2)
+
+
+def test_cut_off_hub_keeps_the_row_of_a_missing_replica_whose_add_has_not_arrived():
+    async def run_scenario(world):
+        hub, upload = world.hubs[2], world.create_upload(0)
+        world.partition_machines([hub])
+        await asyncio.sleep(10)
+        await world.publish_segment(upload)
+        await world.wait_until(lambda: upload.id in world.oracle.saved_ids)
+        await hub.process.start_task(hub.node.replicas.index.insert_held([upload]))  # As if its file were lost.
+        await asyncio.sleep(20)
+        assert hub.node.replicas.index.get_state(upload.id) == ReplicaState.MISSING
+        world.network.dropped_pairs.clear()
+        await world.wait_until(lambda: hub.node.replicas.index.get_state(upload.id) != ReplicaState.MISSING)
+
+    run_script(run_scenario)

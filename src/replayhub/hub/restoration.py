@@ -76,7 +76,8 @@ class Restorer:
 
         def is_obsolete(replica: Replica) -> bool:
             # Two other hubs hold the segment, or no hub listed it; in that case any holder still completes the upload.
-            if len(survey.holders[replica.id]) >= COPY_COUNT or replica.id not in listed:
+            # A silent hub may have an add that has yet to arrive, and may still count on this replica.
+            if len(survey.holders[replica.id]) >= COPY_COUNT or (replica.id not in listed and survey.is_complete):
                 return True
             # R13: a leaving hub without a file has nothing to hand over. The homes' census keeps track of the segment.
             return not self._replicas.is_active and self._node.durable_files.is_absent(replica.id)
