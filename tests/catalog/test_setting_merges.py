@@ -89,6 +89,16 @@ def test_copy_without_authorization_does_not_validate_a_void_grant():
         assert Settings(records).get(Credential, "site").token_hashes == ()
 
 
+@pytest.mark.parametrize("is_confirmed", [False, True])
+@pytest.mark.parametrize("grantor", ["root", "first"])
+def test_unratified_grant_is_valid_only_until_the_replacement_of_its_token_is_confirmed(grantor, is_confirmed):
+    grant = Credential(name="site", role="site", token_hashes=("late",), authorization=Authorization(grantor, 1))
+    first = replace_token(ROOT, "first", 1.0)
+    second = replace_token(first, "second", 2.0, is_provisional=True)
+    for records in itertools.permutations([grant, first, second, confirm_token(second) if is_confirmed else second]):
+        assert Settings(records).is_void(grant) == (is_confirmed or grantor == "root")
+
+
 def test_stored_records_of_equal_version_keep_their_winner():
     winner = SchemaPolicy(name="network", is_required=True, version=1, reason="longer", time=1.0)
     for records in itertools.permutations([winner, replace(winner, is_required=False, reason="short", time=2.0)]):

@@ -1,21 +1,43 @@
 """The commands order their changes themselves, whatever the hubs have missed and whatever their clocks read."""
 
+import pytest
+from msgspec.structs import replace
+
 from replayhub.catalog.settings import Credential, SchemaPolicy, Settings
+from replayhub.cli import site
+from replayhub.client.network import NetworkClient
+from replayhub.deployment.reissue import reissue_operator_kit
+from replayhub.errors import UnavailableError
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.admin import ListSettings
 from tests.harness import wait_until
 from tests.harness.access import create_channel, is_token_accepted, read_token, run_join
+from tests.harness.node import CLOCK_SKEW_DIRECTORY
+
+
+def start_hubs(hubs):
+    for hub in hubs:
+        hub.start()
+    wait_until(lambda: all(hub.get_status().state == "ready" for hub in hubs))
+
+
+def start_connected_hubs(hubs):
+    start_hubs(hubs)
+    wait_until(lambda: all(sum(link.is_up for link in hub.get_status().links) == len(hubs) - 1 for hub in hubs))
+
+
+def mock_earlier_release(monkeypatch, is_earlier_release):
+    fetch_status = NetworkClient.fetch_status
+
+    def fetch_mocked_status(client, name):
+        return replace(fetch_status(client, name), supports_change_versions=not is_earlier_release(name))
+
+    monkeypatch.setattr(NetworkClient, "fetch_status", fetch_mocked_status)
 
 
 def test_later_commands_win_at_hubs_that_missed_the_earlier_ones(create_network):
     network = create_network(4, 2)
     first_hubs, second_hubs = network.hubs[:2], network.hubs[2:]
-
-    def start_hubs(hubs):
-        for hub in hubs:
-            hub.start()
-        wait_until(lambda: all(hub.get_status().state == "ready" for hub in hubs))
-
     for hub in first_hubs:
         hub.set_clock_offset(86_400)
     start_hubs(first_hubs)
@@ -38,6 +60,57 @@ def test_later_commands_win_at_hubs_that_missed_the_earlier_ones(create_network)
         assert settings.get(SchemaPolicy, "network").is_required
         assert settings.get_access_state("site-2") == "suspended"
         assert not is_token_accepted(hub, read_token(network.sites[0]))
+
+
+def test_later_command_wins_after_the_operator_clock_is_set_back(create_network, monkeypatch):
+    network = create_network(4, 1)
+    start_connected_hubs(network.hubs[:2])
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(CLOCK_SKEW_DIRECTORY), prepend=":")
+        patch.setenv("CLOCK_OFFSET_SECONDS", "3600")
+        network.run_admin_cli("site", "resume", "site-1", "--hub", "hub-1")
+    earlier_settings = network.hubs[0].channel.call(ListSettings())
+    for hub in network.hubs[:2]:
+        hub.kill()
+    start_connected_hubs(network.hubs[2:])
+    network.run_admin_cli("site", "suspend", "site-1", "--hub", "hub-3")
+    settings = Settings([*earlier_settings, *network.hubs[2].channel.call(ListSettings())])
+    assert settings.get_access_state("site-1") == "suspended"
+
+
+def test_unwritable_version_directory_does_not_prevent_a_suspension(create_network):
+    network = create_network(2, 1)
+    start_connected_hubs(network.hubs)
+    network.admin_kit.with_name("admin.toml.versions").touch()
+    assert "Cannot update" in network.run_admin_cli("site", "suspend", "site-1", "--hub", "hub-1").stderr
+    assert not is_token_accepted(network.hubs[0], read_token(network.sites[0]))
+
+
+def test_upgraded_hub_is_preferred(create_network, monkeypatch):
+    network = create_network(2, 0)
+    start_connected_hubs(network.hubs)
+    mock_earlier_release(monkeypatch, lambda name: name == "hub-1")
+    assert NetworkClient.from_admin_kit(network.admin_kit, 60).select_ready_hub().name == "hub-2"
+
+
+def test_change_at_an_earlier_release_is_confirmed_only_if_every_hub_answers(create_network, monkeypatch):
+    network = create_network(3, 1)
+    start_connected_hubs(network.hubs)
+    mock_earlier_release(monkeypatch, lambda _name: True)
+    arguments = ["site-1", "--hub", "hub-1", "--kit", str(network.admin_kit)]
+    site.command.main(["resume", *arguments], standalone_mode=False)
+    network.hubs[2].kill()
+    with pytest.raises(UnavailableError, match="made the change, but runs an earlier release"):
+        site.command.main(["suspend", *arguments], standalone_mode=False)
+    assert not is_token_accepted(network.hubs[0], read_token(network.sites[0]))
+
+
+def test_kit_reissue_fails_if_no_upgraded_hub_remains_to_confirm_it(start_network, monkeypatch):
+    network = start_network(2, 0)
+    old_token = load_kit(network.admin_kit).token
+    mock_earlier_release(monkeypatch, lambda _name: load_kit(network.admin_kit).token != old_token)
+    with pytest.raises(UnavailableError, match="not confirmed"):
+        reissue_operator_kit(network.admin_kit, "leak", 60)
 
 
 def test_kit_reissue_confirms_its_token(start_network):

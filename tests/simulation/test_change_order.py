@@ -124,6 +124,25 @@ def test_abandoned_operator_token_loses_to_the_confirmed_one():
     run_script(script)
 
 
+def test_failed_replacement_that_arrives_before_its_retry_voids_no_later_grant():
+    async def script(world):
+        site_name = world.sites[0].name
+
+        async def check_grants():
+            for settings in await heal_partition(world):
+                assert settings.get_access_state(site_name) == "active"
+                assert settings.get(HubMember, "hub-new").state == "active"
+
+        await leave_pending(world, world.hubs[0], ReplaceOperatorToken(hash_token("new"), is_provisional=True))
+        await world.create_channel(world.hubs[1]).call(SetSiteAccess(site_name, "active"))
+        await world.create_channel(world.hubs[1]).call(AddHub("hub-new", "https://hub-new", hash_token("hub-new")))
+        await check_grants()
+        await world.create_channel(world.hubs[0], "new").call(ReplaceOperatorToken(hash_token("new")))
+        await check_grants()
+
+    run_script(script)
+
+
 def test_void_hubs_drain_before_their_removal():
     async def script(world):
         original_hubs = list(world.hubs)

@@ -249,6 +249,7 @@ class Settings:
 
     A hub that has not heard of the replacement of the operator's token still accepts the old one. So a grant is valid
     only if the present token made it, or the replacement ratified it. Readers see any other grant as withdrawn.
+    A provisional replacement voids no grant of the token that it replaces.
     """
 
     def __init__(self, initial: Iterable[Setting] = ()) -> None:
@@ -320,6 +321,8 @@ class Settings:
         operator = self._operator
         if grant is None or operator is None or operator.succession is None:
             return False
+        if operator.succession.is_provisional and grant.token_hash in operator.succession.replaced_hashes[-1:]:
+            return False  # The replacement may have failed, so that the operator still used this token.
         return grant.token_hash not in operator.token_hashes and grant.nonce not in operator.succession.ratified_nonces
 
     def list_valid_nonces(self) -> list[int]:

@@ -11,6 +11,7 @@ from replayhub.cli import options
 from replayhub.cli.output import format_table, print_result
 from replayhub.client.connection import NodeConnection
 from replayhub.client.network import NetworkClient
+from replayhub.client.ordered_changes import send_ordered_change
 from replayhub.config_files import load_toml
 from replayhub.errors import ConfigurationError, NotFoundError
 from replayhub.segment.header import MAX_SEGMENT_BYTES, NUMPY_TYPES
@@ -56,7 +57,7 @@ def _load_columns(path: Path, task: str) -> dict[str, ColumnSchema]:
 def _send_change(kit_path: Path, request: SetSchema | SetSchemaPolicy, text: str, *, as_json: bool) -> None:
     client = NetworkClient.from_admin_kit(kit_path, TIMEOUT_SECONDS)
     key = (TaskSchema, request.task) if isinstance(request, SetSchema) else (SchemaPolicy, "network")
-    client.select_ready_hub().send_change(msgspec.structs.replace(request, version=client.create_change_version(*key)))
+    send_ordered_change(client, kit_path, client.select_ready_hub(), request, key)
     result = {name: value for name, value in msgspec.structs.asdict(request).items() if name != "version"}
     print_result(result, f"{text} Each site applies this when it next syncs.", as_json=as_json)
 

@@ -13,6 +13,7 @@ from replayhub.cli.output import format_json, format_table, format_timestamp, pr
 from replayhub.cli.process_exit import skip_finalization
 from replayhub.cli.serve import create_serve_command
 from replayhub.client.network import NetworkClient
+from replayhub.client.ordered_changes import send_ordered_change
 from replayhub.deployment.inventory import SiteEntry
 from replayhub.transport.messages.access import MAX_INVITATION_SECONDS, InviteSite, SetSiteAccess
 
@@ -50,9 +51,8 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
         client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
         if not is_confirmed:
             require_confirmation(f"Invalidate every token of {name}? It is disconnected until it uses the new code.")
-        version = client.create_change_version(Credential, name)
-        request = InviteSite(name, "", lifetime_seconds, is_reissue, reason, version)
-        code, expiry_time = invite_site(client, request, hub_name)
+        request = InviteSite(name, "", lifetime_seconds, is_reissue, reason)
+        code, expiry_time = invite_site(client, kit_path, request, hub_name)
         text = encode_join_code(code)
         print_result({"name": name, "code": text, "expiry_time": expiry_time}, text, as_json=as_json)
         click.echo(
@@ -77,8 +77,11 @@ def _create_access_command(command_name: str, state: AccessState, description: s
         client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
         if not is_confirmed:
             require_confirmation(f"Revoke {name}? It can never rejoin under this name.")
-        version = client.create_change_version(SiteAccess, name)
-        client.select_ready_hub(hub_name).send_change(SetSiteAccess(name, state, reason, version))
+        hub, request = client.select_ready_hub(hub_name), SetSiteAccess(name, state, reason)
+        if state == "revoked":  # It overrides any version.
+            hub.send_change(request)
+        else:
+            send_ordered_change(client, kit_path, hub, request, (SiteAccess, name))
         text = f"{name} is {state}. A hub that is down or cut off applies this when it next syncs."
         print_result({"name": name, "state": state}, text, as_json=as_json)
 

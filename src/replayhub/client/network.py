@@ -1,13 +1,12 @@
 """Finds the member hubs and calls them: directly with an operator's kit, and through the site with an agent's."""
 
 import os
-import time
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 
-from replayhub.catalog.settings import Credential, Setting, Settings
+from replayhub.catalog.settings import Credential, Settings
 from replayhub.client.connection import NodeConnection
 from replayhub.client.fan_out import Outcomes, run_for_each
 from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError, UnreachableError
@@ -36,10 +35,16 @@ def describe_state(status: HubStatus | SiteStatus) -> str:
     return f"{status.name} is {status.state}{suffix}."
 
 
+def _list_limitations(status: HubStatus) -> tuple[bool, bool, bool]:
+    """Return whether a hub is not ready, reaches no peer, and runs an earlier release: the most severe first."""
+    return status.state != "ready", not any(link.is_up for link in status.links), not status.supports_change_versions
+
+
 @dataclass(frozen=True)
 class HubConnection:
     name: str
     connection: NodeConnection
+    supports_change_versions: bool = False  # From the hub's status, if that was read.
 
     def call(self, request: Request[R]) -> R:
         """Send a query, and retry it until the timeout while the hub is unavailable."""
@@ -95,9 +100,6 @@ class NetworkClient:
         if self.kit.role == "operator" and (unknown_names := set(names) - known_names):
             raise NotFoundError(f"There is no site named {min(unknown_names)}. See 'replayhub site list'.")
 
-    def create_change_version(self, setting_type: type[Setting], name: str) -> int:
-        return self.settings.create_change_version(setting_type, name, time.time())
-
     def probe_hub(self, name: str, request: Request[R]) -> R:
         if name not in self.urls:
             raise NotFoundError(f"There is no hub named {name}. The members are {', '.join(self.urls)}.")
@@ -115,20 +117,22 @@ class NetworkClient:
         return HubConnection(name, NodeConnection(BlockingChannel(self.kit, self.urls[name]), self._timeout_seconds))
 
     def rank_hubs(self, excluded_name: str | None = None) -> list[HubStatus]:
-        """Return at least one of the hubs that answer promptly: ready ones first, then those that reach most peers."""
+        """Return at least one of the hubs that answer promptly: by their limitations, then by reachable peers."""
         statuses, errors = run_for_each(
             self.urls.keys() - {excluded_name},
             self.fetch_status,
             self._probe_timeout_seconds,
-            lambda status: status.state == "ready" and any(link.is_up for link in status.links),
+            lambda status: not any(_list_limitations(status)),
         )
         if not statuses:
             raise UnavailableError(" ".join(f"{name} is unreachable. {error}" for name, error in errors.items()))
-        return sorted(statuses.values(), key=lambda hub: (hub.state != "ready", -sum(link.is_up for link in hub.links)))
+        return sorted(
+            statuses.values(), key=lambda hub: (_list_limitations(hub), -sum(link.is_up for link in hub.links))
+        )
 
     def select_ready_hub(self, name: str | None = None) -> HubConnection:
         """Connect to the hub `name`, by default the best one. Raise UnavailableError if it is not ready."""
         status = self.fetch_status(name) if name else self.rank_hubs()[0]
         if not is_serving(status):
             raise UnavailableError(f"{'The hub is not' if name else 'No hub is'} ready: {describe_state(status)}")
-        return self.connect_to_hub(status.name)
+        return replace(self.connect_to_hub(status.name), supports_change_versions=status.supports_change_versions)

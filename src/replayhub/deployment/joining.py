@@ -8,7 +8,9 @@ from pathlib import Path
 
 import msgspec
 
+from replayhub.catalog.settings import Credential
 from replayhub.client.network import NetworkClient
+from replayhub.client.ordered_changes import send_ordered_change
 from replayhub.config_files import load_toml, read_text, write_private_file
 from replayhub.deployment.config import NodeDirectory, SiteConfig
 from replayhub.deployment.hub_client import create_hub_client
@@ -60,10 +62,13 @@ def decode_join_code(text: str) -> JoinCode:
         raise InvalidRequestError("The join code is incomplete or altered. Copy all of it again.") from error
 
 
-def invite_site(client: NetworkClient, request: InviteSite, hub_name: str | None) -> tuple[JoinCode, float]:
+def invite_site(
+    client: NetworkClient, kit_path: Path, request: InviteSite, hub_name: str | None
+) -> tuple[JoinCode, float]:
     """Send `request` with the hash of a new token. Return the join code and its expiry time."""
     hub, token, kit = client.select_ready_hub(hub_name), create_token(), client.kit
-    expiry_time = hub.send_change(msgspec.structs.replace(request, token_hash=hash_token(token)))
+    request = msgspec.structs.replace(request, token_hash=hash_token(token))
+    expiry_time = send_ordered_change(client, kit_path, hub, request, (Credential, request.name))
     return JoinCode(kit.network_id, request.name, client.urls[hub.name], kit.ca_certificate, token), expiry_time
 
 

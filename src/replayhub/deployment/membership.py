@@ -10,6 +10,7 @@ import msgspec
 from replayhub.catalog.settings import HUB_BOOTSTRAP_TYPES, Credential, HubMember, Settings
 from replayhub.client.connection import Deadline
 from replayhub.client.network import NetworkClient
+from replayhub.client.ordered_changes import reserve_version
 from replayhub.config_files import read_text
 from replayhub.deployment.certificates import KeyPair
 from replayhub.deployment.config import NodeDirectory
@@ -61,7 +62,7 @@ def add_hub(client: NetworkClient, kit_path: Path, hub: HubEntry, reason: str, *
             _create_hub_directory(client, directory.path, hub)
         token_hash = hash_token(_load_token(client, directory, hub))
         request = AddHub(hub.name, hub.url, token_hash, hub.capacity and int(hub.capacity), reason, allow_shrink)
-        request.version = client.create_change_version(HubMember, hub.name)
+        request.version = reserve_version(client.settings, kit_path, (HubMember, hub.name))
         _send_change(client, request)
         client.urls[hub.name] = hub.url
     update_admin_kit(client, kit_path)

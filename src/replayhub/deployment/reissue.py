@@ -10,7 +10,7 @@ from replayhub.config_files import read_text, write_private_file
 from replayhub.deployment.certificates import renew_server_certificate
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.provision import list_certificate_hosts, write_kit
-from replayhub.errors import AuthenticationError, ConflictError, UnavailableError
+from replayhub.errors import AuthenticationError, UnavailableError
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.access import ReplaceOperatorToken
 from replayhub.transport.tokens import create_token, hash_token
@@ -20,24 +20,27 @@ def reissue_operator_kit(kit_path: Path, reason: str, timeout_seconds: float) ->
     """Resumes when it is repeated. The new kit is durable before the old one is void, so one of them always works."""
     kit_path = kit_path.resolve()
     next_path = kit_path.with_name(f"{kit_path.name}.next")
+    needs_confirmation = True
     if not (next_path.exists() and _is_accepted(next_path, timeout_seconds)):
         client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
         token = load_kit(next_path).token if next_path.exists() else create_token()
         write_kit(next_path, msgspec.structs.replace(client.kit, token=token, urls=client.urls))
-        client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(token), reason, is_provisional=True))
+        hub = client.select_ready_hub()
+        hub.send_change(ReplaceOperatorToken(hash_token(token), reason, is_provisional=True))
+        needs_confirmation = hub.supports_change_versions
     next_path.replace(kit_path)
-    _confirm_replacement(kit_path, reason, timeout_seconds)
+    if needs_confirmation:
+        _confirm_replacement(kit_path, reason, timeout_seconds)
 
 
 def _confirm_replacement(kit_path: Path, reason: str, timeout_seconds: float) -> None:
     """Only a token that is in `kit_path` is confirmed, so the token of an abandoned attempt never prevails over it."""
     try:
         client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
-        request = ReplaceOperatorToken(hash_token(client.kit.token), reason)
-        for hub in client.rank_hubs():
-            with contextlib.suppress(ConflictError):  # From a hub that is not upgraded yet.
-                client.connect_to_hub(hub.name).send_change(request)
-                return
+        hub = client.select_ready_hub()
+        if not hub.supports_change_versions:
+            raise UnavailableError(f"{hub.name} runs an earlier release, and no upgraded hub is ready.")
+        hub.send_change(ReplaceOperatorToken(hash_token(client.kit.token), reason))
     except UnavailableError as error:
         raise UnavailableError(
             f"{kit_path} has a new token, which is not confirmed. Run the command again with this file. {error}"

@@ -109,12 +109,14 @@ class AccessRequests:
                 raise ConflictError("token_hash belongs to a replaced token. Delete the kit's .next file, and retry.")
             succession = Succession(
                 (*succession.replacement_times, self._clock.get_time()),
-                tuple(self._settings.list_valid_nonces()),
+                succession.ratified_nonces,
                 (*succession.replaced_hashes, *credential.token_hashes),
                 request.is_provisional,
             )
             epoch = credential.epoch + 1
             credential = msgspec.structs.replace(credential, token_hashes=(request.token_hash,), epoch=epoch)
+        nonces = {*succession.ratified_nonces, *self._settings.list_valid_nonces()}
+        succession = msgspec.structs.replace(succession, ratified_nonces=tuple(sorted(nonces)))
         credential = msgspec.structs.replace(credential, succession=succession)
         await self._author.publish_settings([credential], principal.name, request.reason)
         return Empty()
