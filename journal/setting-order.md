@@ -17,7 +17,19 @@ These were compared by counterexample, not by measurement.
 | The hub's time as the version | One of two hubs with a fast clock sets their median. A request that waited in a paused hub beats its retry. Used only for requests without a version. |
 | The command sets the version: its host's time in microseconds, or one above the highest version that it sees | Chosen. One operator has one clock, and a hub refuses a stale request. Earlier releases also rank by version, so they choose the same winner. |
 
-It fails only if the changes reach disjoint hubs *and* the operator's clock reads less than it did for an earlier change.
+A model tester broke that twice: by correcting the operator's clock between two commands, and with a hub of an earlier
+release, which drops the version.
+
+| Option | Result |
+|---|---|
+| Refuse while the host's clock differs from the network's | Two hubs with wrong clocks would block a suspension. |
+| The earlier of both clocks for a grant, the later for a withdrawal | A later resumption can lose, and a schema is neither. |
+| Store each key's last version beside the kit | Chosen. It needs no clock. If it cannot be stored, the command warns and continues. |
+| Refuse a hub of an earlier release | No suspension while only those are up. |
+| Prefer an upgraded hub; at another, make the change and read it back from all members | Chosen. If that fails, the command exits with 1. |
+
+It still fails if the changes reach disjoint hubs, *and* the commands share no stored version, *and* the later one's clock
+reads less. Nothing then links the two commands; only a majority would.
 
 ## The operator's token
 
@@ -32,6 +44,9 @@ failed command was a rival of its own retry.
 | Rely on the retry using the same token | It does not if `admin.toml.next` was deleted, or another copy of the kit is used. |
 | The hub confirms its own record once two hubs store it | That confirmation can be left pending too, for a token that is then abandoned. |
 | The command confirms after it has replaced the kit file | Chosen. An abandoned token is never confirmed. |
+
+At first a provisional record voided the old token's grants too. But after a failed command the operator still uses that
+token, so the late record undid confirmed commands. Now the confirmation ratifies and voids.
 
 ## Void hubs
 
