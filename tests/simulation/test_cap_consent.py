@@ -231,3 +231,15 @@ def test_cap_change_of_a_leaving_hub_keeps_the_consent_to_its_drain(hub_options)
 
     hub_options.update({f"hub-{index}": SMALL_CAP for index in range(4)})
     run_script(run_scenario, hub_count=4)
+
+
+def test_outdated_cap_of_a_recovered_hub_does_not_lower_the_limit(hub_options):
+    async def run_scenario(world):
+        await world.wait_until(lambda: all(map(get_limit, world.hubs)))
+        world.hubs[1].crash()
+        world.hubs[1].disk.is_stale = True
+        await restart_hubs(world.hubs[1:], hub_options, SMALL_CAP)
+        assert world.hubs[0].node.catalog.settings.get(StorageCap, "hub-1").cap_bytes == 10_000
+        assert get_limit(world.hubs[0]) == 90_000
+
+    run_script(run_scenario, hub_count=2)

@@ -45,6 +45,7 @@ class StorageCap(Setting, frozen=True, kw_only=True):
 
     cap_bytes: int | None
     allow_shrink: bool = False  # This cap may lower the `RetentionLimit`.
+    is_restored: bool = False  # It was published after a recovery, so it may come from an outdated hub.toml.
 
 
 class CapConsent(Setting, frozen=True, kw_only=True):

@@ -2,6 +2,8 @@
 
 import logging
 
+import msgspec
+
 from replayhub.catalog.settings import CapConsent, HubMember, RetentionLimit, Setting, StorageCap
 from replayhub.catalog.vectors import covers
 from replayhub.errors import ConflictError
@@ -69,6 +71,7 @@ class CapPublisher:
         self._author = author
         self._index = index
         self._cap = cap
+        self._intact_generation = None if node.disk.is_recovering else node.disk.generation
         self._upgraded_names = node.database.get_value("upgraded_hubs", set[str]) or set()
         self._awaited_names: list[str] = []
 
@@ -95,7 +98,8 @@ class CapPublisher:
             return
         names = [link.name for link in links if link.name not in upgraded_names or _ignores_consent(link)]
         if not names:
-            changes = [*_plan_limit_protection(self._node, self._cap.name), self._cap]
+            cap = msgspec.structs.replace(self._cap, is_restored=self._node.disk.generation != self._intact_generation)
+            changes = [*_plan_limit_protection(self._node, cap.name), cap]
             await self._author.publish_settings(changes, self._cap.name, "storage_cap in hub.toml")
         elif names != self._awaited_names:
             logger.info("storage_cap is published once these hubs run a release after 0.1.0: %s.", ", ".join(names))

@@ -106,11 +106,12 @@ def compute_prune_limit(settings: Settings) -> float:
 def find_adoptable_caps(settings: Settings) -> dict[str, int | None] | None:
     """Return caps with a lower limit, which needs no consent if the segments fit it.
 
-    A hub that was removed as dead keeps its cap in them, for its replacement.
+    A hub that was removed as dead keeps its cap in them, for its replacement. So does a restored hub.
     """
     caps = get_current_caps(settings)
     for name in list_unconsented_hubs(settings):
-        if settings.get_all(HubMember)[name].is_dead:
+        member, cap = settings.get_all(HubMember)[name], settings.get(StorageCap, name)
+        if member.is_dead or (member.state == "active" and cap and cap.is_restored):
             caps[name] = max((record.caps.get(name, 0) for record in list_limit_records(settings)), key=get_bound)
     limit = compute_limit(caps)
     return caps if 0 < limit < math.inf and math.ceil(limit) < compute_prune_limit(settings) else None

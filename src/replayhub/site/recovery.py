@@ -154,5 +154,7 @@ class SiteRecovery:
                 with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor counts as not mirrored.
                     committed, _ = import_dot_set(self._catalog, report.committed_cursors.get(agent.name, b""))
                     rejections = cursor.rejections | import_rejections(self._catalog, report, agent)
-                    return replace(cursor, committed=committed, rejections=rejections)
+                    # R10: the caps prune last what an agent with a recent pull has yet to commit.
+                    pull_time = max(filter(None, [cursor.last_pull_time, agent.last_pull_time]), default=None)
+                    return replace(cursor, committed=committed, rejections=rejections, last_pull_time=pull_time)
         return cursor
