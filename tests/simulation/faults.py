@@ -19,9 +19,12 @@ class FaultInjector:
         self._generator = world.generator
         self._losses = LossLimiter(world)
         self._is_changing_caps = False
+        self._is_hiding_state = False
         self._membership_change_count = 0
         names = [name for name in vars(FaultInjector) if name.startswith("inject_")]
         self._enabled = [getattr(self, name) for name in names if self._generator.random() < 0.6] or [self.inject_crash]
+        if world.has_partly_seen_rollbacks:
+            self._enabled += [self._inject_partly_seen_rollback] * len(self._enabled)
 
     async def run_faults(self):
         tasks = []
@@ -172,10 +175,35 @@ class FaultInjector:
         machine.crash()
         machine.start()
         await asyncio.sleep(self._generator.uniform(0, 6))
-        while not (self._is_known_to_all_hubs(machine) and self._losses.begin_loss(machine)):
+        while not (self._is_known_to_hubs(machine, self._world.hubs) and self._losses.begin_loss(machine)):
             if not self._world.is_under_load:
                 return
             await asyncio.sleep(0.5)
+        await self._roll_back_disk(machine, snapshot)
+
+    async def _inject_partly_seen_rollback(self):
+        """Roll back a node whose later state one hub has missed. At first, the node reaches only that hub."""
+        world, machine = self._world, self._choose_machine()
+        hubs = [hub for hub in world.hubs if hub is not machine]
+        if self._is_hiding_state or len(hubs) < 2 or not (machine.node and machine.node.is_ready):
+            return
+        self._is_hiding_state = True
+        uninformed_hub = hubs.pop(self._generator.randrange(len(hubs)))
+        pairs = self._list_boundary_pairs([uninformed_hub], world.machines.values())
+        world.network.refused_pairs.update(pairs)
+        machine.take_backup()
+        snapshot = machine.backup
+        machine.crash()
+        machine.start()
+        await asyncio.sleep(self._generator.uniform(2, 8))
+        world.network.refused_pairs.difference_update(pairs)
+        if self._is_known_to_hubs(machine, hubs) and self._losses.begin_loss(machine):
+            pairs = self._list_boundary_pairs([machine, uninformed_hub], world.machines.values())
+            cut = self._cut_links("partly seen rollback", world.network.refused_pairs, pairs)
+            await asyncio.gather(cut, self._roll_back_disk(machine, snapshot))
+        self._is_hiding_state = False
+
+    async def _roll_back_disk(self, machine, snapshot):
         self._world.record_fault("rollback", machine.name)
         self._losses.unchecked_rollback_count += 1
         machine.replace_disk(snapshot)
@@ -185,13 +213,13 @@ class FaultInjector:
             await asyncio.sleep(0.1)
         self._losses.unchecked_rollback_count -= 1
 
-    def _is_known_to_all_hubs(self, machine):
-        """Return whether any hub that `machine` may reach after a rollback can reveal it."""
+    def _is_known_to_hubs(self, machine, hubs):
+        """Return whether each of `hubs` can reveal a rollback of `machine`."""
         if not machine.node or self._operator.joining_names:
             return False
         incarnation = machine.node.disk.get_version().incarnation.to_bytes(8)
         sql = "SELECT 1 FROM node_state WHERE key = 'disk_state/' || ? AND instr(value, ?)"
-        return all(hub.query(sql, machine.name, incarnation) for hub in self._world.hubs if hub is not machine)
+        return all(hub.query(sql, machine.name, incarnation) for hub in hubs if hub is not machine)
 
     async def inject_lost_catalog(self):
         if self._losses.begin_loss(machine := self._choose_machine()):

@@ -29,6 +29,12 @@ def test_promises_hold_under_faults(seed, caplog):
     assert counts["R14: handed as unseen"] > 0
 
 
+@pytest.mark.parametrize("seed", range(6))
+def test_promises_hold_in_a_network_that_starts_with_two_hubs(seed, caplog):
+    caplog.set_level(logging.CRITICAL)
+    assert run_simulation(seed, hub_count=2)["R4: saved"] > 0
+
+
 def test_a_run_fails_if_sites_refuse_every_publication(monkeypatch):
     async def refuse_segment(*_arguments):
         raise UnavailableError("Refused.")

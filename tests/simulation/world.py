@@ -36,7 +36,10 @@ MAX_STEP_COUNT = 3_000_000
 
 
 class World:
-    def __init__(self, seed, directory, **fixed_parameters):
+    def __init__(self, seed, directory, *, has_one_way_cuts=False, has_partly_seen_rollbacks=False, **fixed_parameters):
+        """Each `has_*` parameter adds a fault, and draws no random number while it is false."""
+        self.has_partly_seen_rollbacks = has_partly_seen_rollbacks
+        self._has_one_way_cuts = has_one_way_cuts
         self._fixed_parameters = fixed_parameters
         self.generator = random.Random(seed)
         self.directory = directory
@@ -142,6 +145,8 @@ class World:
             await self._wait_until(functools.partial(self._find_unlisted, set()), CONVERGENCE_SECONDS)
         if self.generator.random() < 0.5:
             await self._check_partial_connectivity()
+        if self._has_one_way_cuts:
+            await self._check_one_way_connectivity(operator)
         await self._save_new_segments(self.agents)
         await self._wait_until(self._find_unfinished_work, REPAIR_SECONDS)
         for agent in self.agents:
@@ -171,6 +176,41 @@ class World:
         await self._wait_until_idle()
         cut_pairs.clear()
         self.log("the partition has healed")
+
+    async def _check_one_way_connectivity(self, operator):
+        """Let only one hub of random pairs dial the other, and restart some hubs. Listings must still converge."""
+        await self._wait_until(self._find_unfinished_work, REPAIR_SECONDS)
+        pairs = [tuple(self.generator.sample(pair, 2)) for pair in itertools.combinations(self.hubs, 2)]
+        pairs = self.generator.sample(pairs, self.generator.randint(1, len(pairs)))
+        self.network.refused_pairs.update((dialler.name, listener.name) for dialler, listener in pairs)
+        self.record_fault("lasting one-way cut", sorted(self.network.refused_pairs))
+        for hub in self.generator.sample(self.hubs, self.generator.randint(0, len(self.hubs))):
+            hub.crash()
+            hub.start()
+        await asyncio.sleep(self.generator.uniform(0, 10))
+        await operator.prune_segments()
+        # R11: a hub that can dial no peer may stay starting.
+        cut_counts = Counter(dialler for dialler, _ in pairs)
+        exempt_hubs = [hub for hub in self.hubs if cut_counts[hub] == len(self.hubs) - 1]
+
+        def find_divergent():
+            for machine in self.machines.values():
+                if machine.node and machine.node.is_ready:
+                    listed_ids, pruned_ids = list_live_adds(machine.node).keys(), self.oracle.pruned_ids
+                    if listed_ids & pruned_ids or self.oracle.saved_ids - pruned_ids - listed_ids:
+                        yield f"P4: {machine.name} lacks an add or a prune"
+                    if machine.node.catalog.pending_heads:
+                        yield f"P4: no peer stores a record of {machine.name}"
+                elif machine not in exempt_hubs:
+                    yield f"P4: {machine.name} is not ready"
+
+        try:
+            await self._save_new_segments(self.agents)
+            await self._wait_until(find_divergent, CONVERGENCE_SECONDS)
+        except ViolationError as error:
+            raise ViolationError(f"{error}, with the one-way cuts {sorted(self.network.refused_pairs)}") from None
+        self.network.refused_pairs.clear()
+        self.log("the one-way cuts have healed")
 
     async def _save_new_segments(self, agents, can_save=lambda _agent, _size: True):
         publishers = {agent.create_segment(): agent for agent in agents}
