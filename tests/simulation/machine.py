@@ -61,6 +61,15 @@ class Machine:
         self.query("VACUUM INTO ?", str(path))
         self.backup = self.disk.durable.copy(), self.disk.cache.copy(), path.read_bytes()
 
+    def create_clone(self):
+        """Return a machine with this name and a copy of `backup`. It has another address, so no node dials it."""
+        clone = Machine(self._world, self.name, self._create_node, self._bootstrap_settings)
+        durable, cache, database_bytes = self.backup
+        clone.disk = Disk(durable.copy(), cache.copy(), is_stale=True)
+        clone._database_path = self._world.directory / f"clone-{self.name}.db"
+        clone._database_path.write_bytes(database_bytes)
+        return clone
+
     def replace_disk(self, backup=None):
         """Install an empty disk, or one restored from `backup`."""
         self.crash()

@@ -1,0 +1,54 @@
+"""A copy of a node that runs at another address changes nothing that the network has acknowledged."""
+
+import contextlib
+
+import pytest
+
+from replayhub import UnavailableError
+from tests.harness import pull_segments
+from tests.harness.blocking_world import MIRROR_SECONDS
+from tests.harness.scripted_world import list_segment_ids
+
+
+@contextlib.contextmanager
+def run_clone(world, machine):
+    clone = machine.create_clone()
+    clone.start()
+    try:
+        world.advance_time(MIRROR_SECONDS)
+        yield
+    finally:
+        clone.crash()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CO3: a hub's clone counts as the second hub of a prune")
+def test_prune_that_was_confirmed_beside_a_hub_clone_outlasts_a_disk_loss(world):
+    first_hub, *other_hubs = world.hubs
+    segment_ids, confirmed_ids = world.add_segments(1), set()
+    other_hubs[0].take_backup()
+    with run_clone(world, other_hubs[0]):
+        for hub in other_hubs:
+            hub.crash()
+        world.advance_time(4)
+        with contextlib.suppress(UnavailableError):
+            world.apply_prune(segment_ids)
+            confirmed_ids.update(segment_ids)
+    first_hub.replace_disk()
+    for hub in world.hubs:
+        hub.start()
+    world.advance_time(30)
+    assert not confirmed_ids & list_segment_ids(first_hub)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CO4: the cursor of a site's clone replaces a later one")
+def test_commit_at_a_site_outlasts_the_report_of_its_stopped_clone(world):
+    agent = world.open_agent()
+    world.add_segments(2)
+    world.site.take_backup()
+    pull_segments(agent, 2)
+    world.advance_time(MIRROR_SECONDS)
+    with run_clone(world, world.site):
+        pass
+    agent.commit()
+    world.advance_time(30)
+    assert not list(world.open_agent().pull())
