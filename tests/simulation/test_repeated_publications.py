@@ -1,14 +1,68 @@
-"""Publishing a saved or queued segment again changes nothing, unless the hubs have lost it."""
+"""A repeated publication is queued durably, and only a hub's answer to its upload makes it saved."""
 
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
+from replayhub.errors import OutboxFullError, StorageFullError
 from replayhub.transport.messages.agent import Flush, GetReceipts
 from tests.harness.scripted_world import run_script
 
 
+@pytest.mark.parametrize("stopped_hub_count", [1, 2])
+def test_repeat_of_a_lost_segment_is_queued_while_no_hub_can_save(stopped_hub_count):
+    async def script(world):
+        segment_ids, channel = await world.save_segments(1), world.create_channel(world.sites[0])
+        for hub in world.hubs[:stopped_hub_count]:
+            hub.crash()
+        await asyncio.sleep(60)
+        for hub in world.hubs:
+            hub.disk.durable.names.clear()
+        await world.publish_segment(world.create_upload(0))
+        assert list(world.sites[0].disk.durable.synced_names) == segment_ids
+        assert await channel.call(GetReceipts(segment_ids)) == ["queued"]
+        assert await channel.call(Flush("producer")) == 1
+
+    run_script(script, hub_count=2)
+
+
+def test_repeat_needs_no_space_in_the_cache(monkeypatch):
+    def fail_creation(*_):
+        raise StorageFullError("The disk of the cache is full.")
+
+    async def script(world):
+        segment_ids, channel = await world.save_segments(1), world.create_channel(world.sites[0])
+        upload = world.create_upload(0)
+        monkeypatch.setattr(world.sites[0].node.cache, "create_incoming", fail_creation)
+        await channel.put_segment(upload, world.read_chunks(upload))
+        assert await channel.call(GetReceipts(segment_ids, 10)) == ["saved"]
+
+    run_script(script, hub_count=2)
+
+
+async def fill_outbox(world):
+    """Save upload 0, and fill the outbox with upload 1 while no hub can save."""
+    await world.save_segments(1)
+    world.sites[0].node.outbox.capacity_bytes = world.create_upload(1).size
+    world.hubs[0].crash()
+    await world.publish_segment(world.create_upload(1))
+
+
+NEEDS_SPACE = pytest.mark.xfail(strict=True, raises=OutboxFullError, reason="The repeat may be the only intact copy.")
+
+
+@pytest.mark.parametrize("index", [pytest.param(0, id="saved", marks=NEEDS_SPACE), pytest.param(1, id="queued")])
+def test_repeat_needs_no_space_in_the_outbox(index):
+    async def script(world):
+        await fill_outbox(world)
+        site, upload = world.sites[0], world.create_upload(index)
+        await world.create_channel(site).put_segment(upload, world.read_chunks(upload))
+        assert list(site.node.outbox.entries) == [world.create_upload(1).id]
+
+    run_script(script, hub_count=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All receipts of a segment have its latest status.")
 @pytest.mark.parametrize("stopped_hub_count", [1, 2])
 def test_saved_segment_stays_saved(stopped_hub_count):
     async def script(world):
@@ -17,21 +71,6 @@ def test_saved_segment_stays_saved(stopped_hub_count):
             hub.crash()
         await asyncio.sleep(60)
         await world.publish_segment(world.create_upload(0))
-        assert await channel.call(GetReceipts(segment_ids)) == ["saved"]
-        assert await channel.call(Flush("producer")) == 0
+        return await channel.call(GetReceipts(segment_ids))
 
-    run_script(script, hub_count=2)
-
-
-def test_repeats_need_no_space_in_the_outbox():
-    async def script(world):
-        await world.save_segments(1)
-        site, saved, queued = world.sites[0], world.create_upload(0), world.create_upload(1)
-        site.node.outbox.capacity_bytes = queued.size
-        world.hubs[0].crash()
-        for upload in (replace(saved, agent="second"), queued, queued, saved):
-            await world.create_channel(site).put_segment(upload, world.read_chunks(upload))
-        assert list(site.node.outbox.entries) == [queued.id]
-        assert site.node.outbox.find_published("second", [saved.id]) == {saved.id}
-
-    run_script(script, hub_count=2)
+    assert run_script(script, hub_count=2) == ["saved"]

@@ -28,11 +28,6 @@ class LostSegments:
         """Return whether a segment is lost, or may have a copy only on a hub that does not answer."""
         return any(segment_id in segments for segments in self._lists.values())
 
-    def may_be_unavailable(self, segment_id: str) -> bool:
-        """Like `is_unavailable`, but also true while a hub announces a list that has not been fetched."""
-        is_outdated = any(_get_counts(link)[0] != len(self._lists.get(link, ())) for link in self._links)
-        return is_outdated or self.is_unavailable(segment_id)
-
     def list_unavailable(self) -> list[str]:
         """Return the unavailable IDs, once for each hub that reports them."""
         return [segment_id for segments in self._lists.values() for segment_id in segments]

@@ -12,7 +12,6 @@ from replayhub.errors import LimitExceededError, NotFoundError, OutboxFullError,
 from replayhub.names import UNKNOWN_NAME
 from replayhub.node.base import Node
 from replayhub.segment.header import validate_size
-from replayhub.site.lost_segments import LostSegments
 from replayhub.site.publication_records import ID_PREFIX_LENGTH, Publication, PublicationRecords
 from replayhub.site.reporter import DISCARDS_KEY
 from replayhub.store.incoming import IncomingSegment
@@ -86,7 +85,7 @@ class Outbox:
     acknowledged. One that may precede a discard is *blocked*: it is neither uploaded nor deleted.
     """
 
-    def __init__(self, node: Node, capacity_bytes: int, lost_segments: LostSegments) -> None:
+    def __init__(self, node: Node, capacity_bytes: int) -> None:
         node.database.create_tables(_SCHEMA)
         self.entries: dict[str, OutboxEntry] = {}
         self.lost_entries: dict[str, OutboxEntry] = {}
@@ -94,7 +93,6 @@ class Outbox:
         self.used_bytes = 0
         self.changed = Signal()
         self._node = node
-        self._lost_segments = lost_segments
         self._database = node.database
         self._files = node.durable_files
         self.capacity_bytes = capacity_bytes
@@ -183,11 +181,9 @@ class Outbox:
         self.changed.notify()
 
     async def enqueue(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
+        """Queue a segment, even a listed one: its replicas may be damaged, which only an upload rules out (R4)."""
         self._node.catalog.check_not_pruned(upload.id)
         size = validate_size(upload.size)  # Before the cache evicts anything for it.
-        if self._is_saved_repeat(upload.id):
-            await self._receive_repeat(upload, chunks)
-            return UploadResult("queued")  # P1: its add is in effect, so its receipt is "saved" already.
         if size > self.capacity_bytes:
             raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self.capacity_bytes} bytes.")
         await self._node.cache.reclaim_space(0, extra_disk_bytes=upload.size)
@@ -202,22 +198,6 @@ class Outbox:
             raise OutboxFullError(f"The outbox of {self._node.name} has no space. {error}") from error
         # The verified file and its name are synced, and every start queues all such files again.
         return UploadResult("queued")
-
-    def _is_saved_repeat(self, segment_id: str) -> bool:
-        """Return whether this site has published a segment before, and a reachable hub would report its loss."""
-        if self.list_publications([segment_id]) or not any(link.state for link in self._node.links.list_reachable()):
-            return False
-        adds = self._node.catalog.read_adds(self._node.catalog.look_up([segment_id]).adds.get(segment_id, []))
-        is_own = any(add.site == self._node.name for add in adds.values())
-        return is_own and not self._lost_segments.may_be_unavailable(segment_id)
-
-    async def _receive_repeat(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> None:
-        """Verify and cache the bytes. If the hubs later find that they have no copy, `Reuploader` sends this one."""
-        async with self._node.cache.create_incoming(upload.id, upload.size) as incoming:
-            await incoming.receive(chunks)
-            await self._node.cache.insert(incoming)
-        sql = "INSERT OR IGNORE INTO publications VALUES (unhex(?), ?, 'saved', ?)"
-        await self._database.execute(sql, upload.id, upload.agent, self._node.environment.get_wall_time())
 
     async def _store_publication(self, incoming: IncomingSegment, upload: Upload, time: float) -> None:
         nonces = self.records.get_discard_nonces(upload.id)
@@ -399,33 +379,25 @@ class Outbox:
         statuses: dict[str, PublicationStatus] = dict.fromkeys(lookup.adds, "saved")
         statuses.update(self._database.query(sql, encode_list(request.ids)))
         statuses.update(get_entry_statuses())
-        statuses.update(dict.fromkeys(self._find_saved(list(get_entry_statuses())), "saved"))
         statuses.update(dict.fromkeys(lookup.prunes, "pruned"))
         return [statuses.get(segment_id, "unknown") for segment_id in request.ids]
-
-    def _find_saved(self, segment_ids: list[str]) -> list[str]:
-        """Return those of the queued `segment_ids` that are listed, and that no hub needs again."""
-        listed_ids = self._node.catalog.look_up(segment_ids).adds
-        return [segment_id for segment_id in listed_ids if not self._lost_segments.may_be_unavailable(segment_id)]
 
     async def handle_acknowledge_losses(self, _principal: Principal, request: AcknowledgeLosses) -> list[str]:
         return [segment_id for segment_id in request.ids if await self.forget_loss(segment_id)]
 
     async def handle_flush(self, _principal: Principal, request: Flush) -> int:
-        def list_queued_ids() -> list[str]:
-            """Omit the entries of which only the removal has failed."""
+        def count_queued() -> int:
             entries = (entry for entry in self.entries.values() if entry.may_belong_to(request.agent))
-            return [entry.upload.id for entry in entries if entry.status == "queued" or not entry.last_error]
+            return sum(entry.status == "queued" or not entry.last_error for entry in entries)  # Not failed removals.
 
         def list_lost_ids() -> list[str]:
             return [segment_id for segment_id, entry in self.lost_entries.items() if entry.may_belong_to(request.agent)]
 
-        await self.changed.wait_until(lambda: list_lost_ids() or not list_queued_ids(), request.wait_seconds)
+        await self.changed.wait_until(lambda: list_lost_ids() or count_queued() == 0, request.wait_seconds)
         await self.resolve_losses(list_lost_ids()[:MAX_BATCH_ID_COUNT])
         if lost_ids := list_lost_ids():
             raise NotFoundError(
                 f"{self._node.name} lost {format_count(len(lost_ids), 'unsaved segment')} to a damaged or missing "
                 f"outbox file: {', '.join(lost_ids[:MAX_NAMED_LOSS_COUNT])}. {LOSS_REMEDY}"
             )
-        queued_ids = list_queued_ids()
-        return len(queued_ids) - len(self._find_saved(queued_ids[:MAX_BATCH_ID_COUNT]))
+        return count_queued()

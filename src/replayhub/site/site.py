@@ -64,7 +64,7 @@ class Site(Node):
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
         self.lost_segments = LostSegments(self.links)
-        self.outbox = Outbox(self, options.outbox_bytes, self.lost_segments)
+        self.outbox = Outbox(self, options.outbox_bytes)
         self.agent_tokens = AgentTokens(self, options.agent_token_hash)
         self.egress = Egress(self, self.outbox)
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
