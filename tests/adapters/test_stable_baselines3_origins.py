@@ -1,5 +1,6 @@
 """The adapter knows which rows it imported, and imports all of a segment or nothing."""
 
+import copy
 import pickle
 import random
 import time
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 
 from replayhub import InvalidRequestError, InvalidSegmentError
+from replayhub.segment.encoding import decode_arrays, encode_segment
 from tests.harness.interrupts import run_with_interrupt
 
 pytest.importorskip("stable_baselines3")
@@ -72,10 +74,27 @@ def test_discrete_observation_outside_its_space_is_refused(space, value):
         import_transitions(buffer, create_transitions(0, 1) | {"observation": [value], "next_observation": [value]})
 
 
-def test_observation_key_with_a_slash_round_trips():
-    space = spaces.Dict({"walker/position": spaces.Box(0, 9, (1,))})
+@pytest.mark.parametrize("key", ["walker/position", "/camera/image", "camera/depth"])
+def test_observation_key_with_a_slash_round_trips(key):
+    space = spaces.Dict(dict.fromkeys(["camera", key], spaces.Box(0, 9, (1,))))
     source, target = (DictReplayBuffer(10, space, spaces.Discrete(2), device="cpu") for _ in range(2))
-    observation = {"walker/position": np.array([[7.0]])}
+    observation = {"camera": np.array([[1.0]]), key: np.array([[7.0]])}
     source.add(observation, observation, np.array([0]), np.array([0.0]), np.array([False]), [{}])
-    import_transitions(target, export_transitions(source, 1))
-    assert target.observations["walker/position"][: target.size()].ravel().tolist() == [7]
+    segment = encode_segment(export_transitions(source, 1), "liver")
+    import_transitions(target, decode_arrays(b"".join(segment.buffers)))
+    assert target.observations[key][: target.size()].ravel().tolist() == [7]
+
+
+def test_shallow_copy_adds_to_itself():
+    import_transitions(buffer := create_buffer(), create_transitions(1, 4))
+    buffer_copy = copy.copy(buffer)
+    buffer_copy.add(np.array([[1]]), np.array([[1]]), np.array([0]), np.array([0.0]), np.array([False]), [{}])
+    assert (buffer.size(), buffer_copy.size()) == (4, 5)
+
+
+def test_import_that_an_earlier_release_recorded_is_not_exported():
+    buffer = create_buffer()
+    buffer.add(np.array([[1]]), np.array([[2]]), np.array([0]), np.array([0.0]), np.array([False]), [{}])
+    buffer.replayhub_imported_steps = {0: bytes([1, 2]) + bytes(12)}  # Observations, action and reward.
+    with pytest.raises(InvalidRequestError, match="imported"):
+        export_transitions(buffer, 1)

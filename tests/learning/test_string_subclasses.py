@@ -24,3 +24,11 @@ def test_calls_accept_numpy_strings(shared_network, unique_name):
 def test_buffer_refuses_an_id_that_its_checkpoint_cannot_hold():
     with pytest.raises(InvalidRequestError, match="segment_id"):
         ReplayBuffer(2000).add_arrays(7, "liver", "site", create_arrays())
+
+
+def test_options_and_checkpoints_accept_numpy_strings(shared_network, unique_name):
+    agent = shared_network.open_agent(unique_name, start=np.str_("now"))
+    state = agent.state_dict()
+    agent.load_state_dict(state | {"cursor": np.str_(state["cursor"])})
+    assert agent.state_dict() == state
+    assert agent.create_reader().sample_segments(1, balance=np.str_("task"), tasks=unique_name) == []

@@ -26,3 +26,12 @@ def test_npz_member_with_a_damaged_shape_is_refused(tmp_path):
 def test_npz_key_that_ends_in_npy_keeps_its_own_values(tmp_path):
     np.savez(path := tmp_path / "round.npz", **{"a": [1], "a.npy": [2]})
     assert {key: array.tolist() for key, array in load_arrays(path).items()} == {("a",): [1], ("a.npy",): [2]}
+
+
+def test_npz_with_a_damaged_directory_is_refused(tmp_path):
+    np.savez(path := tmp_path / "round.npz", observation=[1], action=[2], reward=[3])
+    data = bytearray(path.read_bytes())
+    data[data.index(b"PK\x01\x02") + 33] ^= 1  # The comment length of the first entry.
+    path.write_bytes(data)
+    with pytest.raises(InvalidSegmentError, match="damaged"):
+        load_arrays(path)

@@ -5,8 +5,8 @@ Those buffers are rings of the shape (step, environment, ...). Segments have the
 A segment has the actions that the environment executed. The library stores those of a `Box` space scaled to [-1, 1].
 """
 
-from collections.abc import Iterable, Iterator, Mapping
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from functools import partial, wraps
 from typing import Any
 
 import numpy as np
@@ -14,7 +14,7 @@ from blake3 import blake3
 from gymnasium import spaces
 from numpy.typing import NDArray
 from stable_baselines3 import HerReplayBuffer
-from stable_baselines3.common.buffers import ReplayBuffer
+from stable_baselines3.common.buffers import DictReplayBuffer, ReplayBuffer
 
 from replayhub.client.agent import Agent
 from replayhub.client.arguments import validate_count
@@ -24,10 +24,29 @@ from replayhub.errors import InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
 from replayhub.segment.header import NAME_SEPARATOR
 
-# By index, the segment ID (None for plain arrays) and the digest of each imported step. `_add_own_step` removes the
-# steps that it overwrites. A step with another digest was overwritten without it.
+# By index, the segment ID (None for plain arrays) and the digest of each imported step. `add` removes the
+# steps that it overwrites. A step with another digest was overwritten without `_track_additions`.
 ORIGIN_ATTRIBUTE = "replayhub_step_origins"
+# In a buffer that an earlier release saved: by index, copies of the last steps of its last import.
+LEGACY_IMPORT_ATTRIBUTE = "replayhub_imported_steps"
+DIGEST_BYTES = 8
 SCALAR_SPACE = spaces.Box(-np.inf, np.inf, ())
+
+
+def _track_additions(add: Callable[..., None]) -> Callable[..., None]:
+    """The library's `add` leaves no trace if the model's step equals the imported one that it overwrites."""
+
+    @wraps(add)
+    def add_own_step(buffer: ReplayBuffer, /, *arguments: Any, **options: Any) -> None:
+        step = buffer.pos
+        add(buffer, *arguments, **options)
+        getattr(buffer, ORIGIN_ATTRIBUTE, {}).pop(step, None)
+
+    return add_own_step
+
+
+ReplayBuffer.add = _track_additions(ReplayBuffer.add)
+DictReplayBuffer.add = _track_additions(DictReplayBuffer.add)
 
 
 def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: bool = False) -> dict[str, Any]:
@@ -85,8 +104,7 @@ def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]
         _truncate_episodes(buffer, [buffer.pos - 1])
     run_uninterrupted(
         *_prepare_writes(buffer, steps, [*values, is_done, is_done & ~terminated]),
-        partial(vars(buffer).setdefault(ORIGIN_ATTRIBUTE, {}).update, origins),
-        partial(vars(buffer).setdefault, "add", partial(_add_own_step, buffer)),
+        partial(_get_origins(buffer).update, origins),
         partial(setattr, buffer, "full", buffer.full or buffer.pos + len(rows) >= buffer.buffer_size),
         partial(setattr, buffer, "pos", (buffer.pos + len(rows)) % buffer.buffer_size),
     )
@@ -95,7 +113,7 @@ def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]
 def remove_pruned(buffer: ReplayBuffer, agent: Agent) -> None:
     """Remove the rows of each imported `Segment` that is pruned, or that `agent` has rejected."""
     _check_supported(buffer)
-    segment_ids = {segment_id for segment_id, _ in getattr(buffer, ORIGIN_ATTRIBUTE, {}).values() if segment_id}
+    segment_ids = {segment_id for segment_id, _ in _get_origins(buffer).values() if segment_id}
     if not (excluded_ids := agent.create_reader().find_excluded(segment_ids)):
         return
     steps = (np.arange(buffer.pos - buffer.size(), buffer.pos) % buffer.buffer_size).tolist()  # Oldest first.
@@ -132,24 +150,23 @@ def _truncate_episodes(buffer: ReplayBuffer, steps: list[int]) -> None:
     )
 
 
-def _add_own_step(buffer: ReplayBuffer, /, *arguments: Any, **options: Any) -> None:
-    """Replaces `buffer.add`, which leaves no other trace if the model's step equals the imported one at its index.
-
-    Saved buffers refer to this function by name.
-    """
-    step = buffer.pos
-    type(buffer).add(buffer, *arguments, **options)
-    getattr(buffer, ORIGIN_ATTRIBUTE).pop(step, None)
+def _get_origins(buffer: ReplayBuffer) -> dict[int, tuple[str | None, bytes]]:
+    origins: dict[int, tuple[str | None, bytes]] = vars(buffer).setdefault(ORIGIN_ATTRIBUTE, {})
+    for step, data in vars(buffer).pop(LEGACY_IMPORT_ATTRIBUTE, {}).items():
+        digest = blake3(data).digest(DIGEST_BYTES)
+        if step not in origins or origins[step][1] != digest:
+            origins[step] = None, digest
+    return origins
 
 
 def _find_origins(buffer: ReplayBuffer, steps: list[int]) -> dict[int, tuple[str | None, bytes]]:
     """Return the origin of each of `steps` that holds imported rows."""
-    origins, storages = getattr(buffer, ORIGIN_ATTRIBUTE, {}), _list_storages(buffer)
+    origins, storages = _get_origins(buffer), _list_storages(buffer)
     return {step: origins[step] for step in steps if step in origins and origins[step][1] == _hash_step(storages, step)}
 
 
 def _hash_step(columns: Iterable[NDArray[Any]], step: int) -> bytes:
-    return blake3(b"".join([column[step].tobytes() for column in columns])).digest(8)
+    return blake3(b"".join([column[step].tobytes() for column in columns])).digest(DIGEST_BYTES)
 
 
 def _check_supported(buffer: ReplayBuffer) -> None:
@@ -176,7 +193,7 @@ def _list_columns(buffer: ReplayBuffer) -> Iterator[tuple[str, NDArray[Any], Any
     for name, storage in (("observation", buffer.observations), ("next_observation", buffer.next_observations)):
         if isinstance(storage, dict):
             for key, array in storage.items():
-                yield f"{name}{NAME_SEPARATOR}{key}", array, buffer.observation_space[key]
+                yield name + NAME_SEPARATOR + key.replace(NAME_SEPARATOR, "%2F"), array, buffer.observation_space[key]
         else:
             yield name, storage, buffer.observation_space
     yield "action", buffer.actions, buffer.action_space

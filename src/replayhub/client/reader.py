@@ -54,9 +54,7 @@ class Reader:
         remaining_ids = filter(is_segment_id, {segment_ids} if isinstance(segment_ids, str) else set(segment_ids))
         excluded_ids: set[str] = set()
         while batch := list(itertools.islice(remaining_ids, LOOKUP_BATCH_SIZE)):
-            excluded_ids.update(
-                self._connection.call(FindExcluded(list(map(validate_segment_id, batch)), self._agent_name))
-            )
+            excluded_ids.update(self._connection.call(FindExcluded(batch, self._agent_name)))
         return excluded_ids
 
     def sample_segments(

@@ -11,6 +11,7 @@ from replayhub.errors import InvalidSegmentError, LimitExceededError
 from replayhub.segment.header import FORMAT, NAME_SEPARATOR, validate_size
 
 _ZIP_MAGIC = b"PK\x03\x04"
+_ZIP_ENTRY_MAGIC = b"PK\x01\x02"
 _SAFETENSORS_HEADER_OFFSET = 8
 
 
@@ -34,6 +35,8 @@ def load_arrays(path: Path) -> dict[tuple[str, ...], Any]:
 def _load_npz(path: Path) -> dict[str, Any]:
     with zipfile.ZipFile(path) as archive:
         validate_size(sum(member.file_size for member in archive.infolist()))
+        if any(_ZIP_ENTRY_MAGIC in member.comment + member.extra for member in archive.infolist()):
+            raise ValueError("its directory is damaged: one entry's length covers the next entry.")
         return {name.removesuffix(".npy"): _read_member(archive, name) for name in archive.namelist()}
 
 

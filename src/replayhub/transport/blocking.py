@@ -103,7 +103,8 @@ class BlockingChannel:
     url: str
 
     def call(self, request: Request[R], timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS) -> R:
-        path, body = get_request_path(type(request)), msgspec.msgpack.encode(request)
+        # The hook converts subclasses of `str`, such as `numpy.str_`, and raises TypeError for other types.
+        path, body = get_request_path(type(request)), msgspec.msgpack.encode(request, enc_hook=str.__str__)
         with self._open_response("POST", path, {"content-type": MSGPACK_TYPE}, body, timeout_seconds) as response:
             return cast(
                 "R", decode_response(self.url, response.status, response.data, get_response_type(type(request)))
