@@ -7,7 +7,7 @@ from collections.abc import Set
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.database import Transaction
 from replayhub.concurrency import Signal, map_concurrently
-from replayhub.errors import SchemaMismatchError, SegmentPrunedError
+from replayhub.errors import ReplayHubError, SchemaMismatchError, SegmentPrunedError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.replica_index import Replica
 from replayhub.hub.replicas import ReplicaStore
@@ -59,7 +59,13 @@ class UploadCompleter:
     async def complete_next_batch(self) -> None:
         await self._queued.wait_until(lambda: self._queue)
         batch, self._queue = self._queue, {}
-        await map_concurrently(lambda item: self._complete_upload(*item), batch.values(), COMPLETION_CONCURRENCY)
+        await map_concurrently(lambda item: self._try_completion(*item), batch.values(), COMPLETION_CONCURRENCY)
+
+    async def _try_completion(self, replica: Replica, other_holders: list[str]) -> None:
+        try:
+            await self._complete_upload(replica, other_holders)
+        except ReplayHubError as error:  # The replica stays due, so its next check queues it again.
+            logger.warning("Completing the upload of %s failed and will be retried: %s", replica.id, error)
 
     async def _complete_upload(self, replica: Replica, other_holders: list[str]) -> None:
         vouchers = await self._surveyor.collect_vouches(other_holders, [replica.id])
