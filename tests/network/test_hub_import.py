@@ -4,7 +4,13 @@ import shutil
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from replayhub.catalog.view import CatalogView
+from replayhub.client.network import NetworkClient
+from replayhub.deployment.config import NodeDirectory
+from replayhub.deployment.disk_import import import_segments
+from replayhub.names import REPAIR_AGENT
 from replayhub.transport.messages.admin import RemoveHub
 from tests.harness import create_segment, upload_segment, wait_until
 from tests.network.test_removal_safety import import_directory, wait_for_links
@@ -54,3 +60,22 @@ def test_unreadable_directory_is_named_and_stops_nothing(abandoned):
     result = import_directory(network, hub, expected_exit_code=1)
 
     assert (result["imported_count"], list(result["errors"])) == (1, [str(shard_path)])
+
+
+@pytest.mark.parametrize("has_publication", [True, False])
+def test_repair_add_of_an_earlier_release_stops_nothing(abandoned, monkeypatch, has_publication):
+    network, hub, segment_id = abandoned
+    look_up = CatalogView.look_up
+
+    def look_up_with_repair_add(catalog, segment_ids):
+        lookup = look_up(catalog, segment_ids)
+        for key, adds in lookup.adds.items():
+            repair_add = replace(next(iter(adds.values())), agent=REPAIR_AGENT)
+            lookup.adds[key] = {0: repair_add} | (adds if has_publication else {})
+        return lookup
+
+    monkeypatch.setattr(CatalogView, "look_up", look_up_with_repair_add)
+
+    result = import_segments(NetworkClient.from_admin_kit(network.admin_kit, 30), NodeDirectory(hub.directory), print)
+
+    assert (result.imported_count, list(result.errors)) == ((1, []) if has_publication else (0, [segment_id]))

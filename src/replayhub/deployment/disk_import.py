@@ -10,7 +10,7 @@ import msgspec
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.catalog.settings import HubMember
-from replayhub.catalog.view import CatalogView, Lookup
+from replayhub.catalog.view import CatalogView, Lookup, select_publications
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import SegmentIdSet
@@ -18,7 +18,7 @@ from replayhub.concurrency import run_in_thread
 from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError, InvalidRequestError, SegmentPrunedError, UnavailableError
-from replayhub.names import is_segment_id
+from replayhub.names import REPAIR_AGENT, is_segment_id
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.volume import SHARDS
 from replayhub.transport.messages.admin import LookUpSegments, VerifyCopies
@@ -99,8 +99,14 @@ class _Importer:
                 result.errors[segment_id] = (
                     "No hub lists it, and the disk's catalog, which may prune it, is unreadable."
                 )
-            elif add := next(iter(disk.adds.get(segment_id, {}).values()), None):
-                self._upload_file(Upload(segment_id, add.size, add.agent, add.site))
+            elif add := next(iter(select_publications(disk.adds.get(segment_id, {})).values()), None):
+                if add.agent == REPAIR_AGENT:  # R4: hubs refuse it, because no recall by publisher would select it.
+                    result.errors[segment_id] = (
+                        "No hub lists it, and the disk's catalog does not name its publisher. Publish the file "
+                        "again, or give up on it with 'replayhub prune'."
+                    )
+                else:
+                    self._upload_file(Upload(segment_id, add.size, add.agent, add.site))
             else:  # The disk's catalog may be recovering, restored or behind, so absence from it proves nothing.
                 result.unsaved_count += 1
                 result.errors[segment_id] = (
