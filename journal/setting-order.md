@@ -51,7 +51,8 @@ token, so the late record undid confirmed commands. Now the confirmation ratifie
 ## Void hubs
 
 A void hub was removed at once, with its replicas. Draining every void hub would let a stolen token add a member that never
-finishes. So only a hub that has set `has_started` in its credential drains. That takes a certificate from `ca.key`, and
+finishes. So only a hub with `has_started` in its credential drains. It sets that itself, and so does each peer that dials
+it, because an earlier release does not. Either takes a certificate from `ca.key`, and
 such a hub could already write any record.
 
 ## Other changes by a replaced token

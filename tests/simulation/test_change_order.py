@@ -7,6 +7,7 @@ import pytest
 
 from replayhub.catalog.settings import ColumnSchema, Credential, HubMember, SchemaPolicy, SiteAccess, TaskSchema
 from replayhub.errors import ConflictError, UnavailableError
+from replayhub.hub.access import AccessRequests
 from replayhub.transport.messages.access import InviteSite, JoinSite, ReplaceOperatorToken, SetSiteAccess
 from replayhub.transport.messages.admin import AddHub
 from replayhub.transport.messages.safety import SetSchema, SetSchemaPolicy
@@ -143,7 +144,15 @@ def test_failed_replacement_that_arrives_before_its_retry_voids_no_later_grant()
     run_script(script)
 
 
-def test_void_hubs_drain_before_their_removal():
+@pytest.mark.parametrize("earlier_release_names", [(), ("hub-x", "hub-y")])
+def test_void_hubs_drain_before_their_removal(monkeypatch, earlier_release_names):
+    announce_start = AccessRequests.announce_start
+
+    async def announce_start_if_upgraded(access):
+        await (asyncio.Event().wait() if access._hub_name in earlier_release_names else announce_start(access))
+
+    monkeypatch.setattr(AccessRequests, "announce_start", announce_start_if_upgraded)
+
     async def script(world):
         original_hubs = list(world.hubs)
         await leave_pending(world, original_hubs[0], ReplaceOperatorToken(hash_token("new")))
@@ -161,6 +170,8 @@ def test_void_hubs_drain_before_their_removal():
         world.network.dropped_pairs.clear()
         await world.wait_until(lambda: all(len(hub.node.catalog.settings.list_members()) == 3 for hub in original_hubs))
         assert all(len(set(world.list_holders(item)) & set(original_hubs)) >= 2 for item in segment_ids)
+        for hub in added_hubs:  # A hub that is removed without a drain has no token.
+            assert original_hubs[0].node.catalog.settings.get(Credential, hub.name).token_hashes
 
     run_script(script)
 

@@ -97,7 +97,7 @@ class Credential(Setting, frozen=True, kw_only=True):
     invitation: Invitation | None = None
     authorization: Authorization | None = None
     succession: Succession | None = None  # Of the operator.
-    has_started: bool = False  # An added hub sets it in its own credential, because it may hold replicas from then on.
+    has_started: bool = False  # Set by an added hub or a peer, because that hub may hold replicas from then on.
 
     @property
     def finality(self) -> int:

@@ -122,17 +122,18 @@ class AccessRequests:
         return Empty()
 
     async def announce_start(self) -> None:
-        """Set `has_started` in the credential of this hub, if an operator added it, as soon as it can take replicas."""
-        await self._links.changed.wait_until(lambda: any(link.completed_sync for link in self._links.list_reachable()))
-        await self._catalog.changed.wait_until(self._is_start_unannounced)
-        credential = msgspec.structs.replace(self._settings.get_all(Credential)[self._hub_name], has_started=True)
-        await self._author.publish_settings([credential], self._hub_name, "first start")
+        """Set `has_started` for added hubs as soon as they can take replicas. Earlier releases do not set their own."""
+        await self._links.changed.wait_until(self._list_unannounced_hubs)
+        credentials = [msgspec.structs.replace(item, has_started=True) for item in self._list_unannounced_hubs()]
+        await self._author.publish_settings(credentials, self._hub_name, "first start")
 
-    def _is_start_unannounced(self) -> bool:
-        credential = self._settings.get(Credential, self._hub_name)
-        if credential is None or credential.has_started or not (credential.authorization and credential.token_hashes):
-            return False
-        return all(get_kind(stream) != Kind.SETTING for stream in self._catalog.pending_heads)
+    def _list_unannounced_hubs(self) -> list[Credential]:
+        """Consider this hub, and the peers that it has dialled, which takes their certificate from `ca.key`."""
+        peer_names = [link.name for link in self._links.list_reachable() if link.completed_sync]
+        if not peer_names or any(get_kind(stream) == Kind.SETTING for stream in self._catalog.pending_heads):
+            return []
+        credentials = filter(None, (self._settings.get(Credential, name) for name in (self._hub_name, *peer_names)))
+        return [item for item in credentials if item.authorization and item.token_hashes and not item.has_started]
 
     def _check_renewal_limit(self, node_name: str, renewals: list[RenewedToken]) -> None:
         now, new_expiry_time = self._clock.get_time(), self._get_new_expiry_time()
