@@ -1,5 +1,7 @@
 """The commands order their changes themselves, whatever the hubs have missed and whatever their clocks read."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -12,6 +14,7 @@ from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.admin import ListSettings
 from tests.harness import wait_until
 from tests.harness.access import create_channel, is_token_accepted, read_token, run_join
+from tests.harness.commands import run_cli
 from tests.harness.node import CLOCK_SKEW_DIRECTORY
 
 
@@ -62,7 +65,16 @@ def test_later_commands_win_at_hubs_that_missed_the_earlier_ones(create_network)
         assert not is_token_accepted(hub, read_token(network.sites[0]))
 
 
-def test_later_command_wins_after_the_operator_clock_is_set_back(create_network, monkeypatch):
+@pytest.mark.parametrize(
+    "is_same_kit",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only clocks order them.")
+        ),
+    ],
+)
+def test_later_command_wins_after_the_operator_clock_is_set_back(create_network, monkeypatch, is_same_kit):
     network = create_network(4, 1)
     start_connected_hubs(network.hubs[:2])
     with monkeypatch.context() as patch:
@@ -73,7 +85,8 @@ def test_later_command_wins_after_the_operator_clock_is_set_back(create_network,
     for hub in network.hubs[:2]:
         hub.kill()
     start_connected_hubs(network.hubs[2:])
-    network.run_admin_cli("site", "suspend", "site-1", "--hub", "hub-3")
+    kit_path = network.admin_kit if is_same_kit else shutil.copy(network.admin_kit, f"{network.admin_kit}.copy")
+    run_cli("site", "suspend", "site-1", "--hub", "hub-3", "--kit", kit_path)
     settings = Settings([*earlier_settings, *network.hubs[2].channel.call(ListSettings())])
     assert settings.get_access_state("site-1") == "suspended"
 

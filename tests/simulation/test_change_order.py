@@ -144,7 +144,17 @@ def test_failed_replacement_that_arrives_before_its_retry_voids_no_later_grant()
     run_script(script)
 
 
-@pytest.mark.parametrize("earlier_release_names", [(), ("hub-x", "hub-y")])
+@pytest.mark.parametrize(
+    "earlier_release_names",
+    [
+        (),
+        ("hub-x", "hub-y"),
+        pytest.param(
+            ("hub-1", "hub-2", "hub-x", "hub-y"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="No upgraded hub sets has_started."),
+        ),
+    ],
+)
 def test_void_hubs_drain_before_their_removal(monkeypatch, earlier_release_names):
     announce_start = AccessRequests.announce_start
 
