@@ -136,4 +136,11 @@ def count_unreadable_without(client: NetworkClient, name: str, show_progress: Sh
         hub = client.select_ready_hub(name)
     except UnavailableError:
         hub = client.select_ready_hub()
+    if not hub.supports_change_versions:
+        for status in client.fetch_statuses().results.values():
+            if status.name != name and not is_serving(status):
+                raise UnavailableError(
+                    f"Do not stop {name} yet: {hub.name} runs an earlier release, which also counts the copies of "
+                    f"hubs that are not ready. {describe_state(status)}"
+                )
     return run_check(hub, CountCopies(required_count=1, excluded_hub=name), "segment", show_progress)
