@@ -48,7 +48,7 @@ from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
-from replayhub.store.volume import Chunk
+from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import ChunkScheduler
 from replayhub.transport.messages import access, admin, recovery, replication, safety, status, sync
@@ -272,6 +272,10 @@ class Hub(Node):
                     source = await stack.enter_async_context(opening)
                 except StorageFullError:  # Only a download into the cache raises it.
                     source = await stack.enter_async_context(open_relay(self, segment_id))
+                except DiskError:
+                    if is_peer or segment_id in self.cache or self.durable_files.volume.get_status(segment_id):
+                        raise  # A read of a local file failed, and not a download into the cache.
+                    source = await stack.enter_async_context(open_relay(self, segment_id))
                 yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
 
     async def verify_durable_file(self, segment_id: str) -> None:
@@ -325,6 +329,7 @@ class Hub(Node):
 
     def _list_storage_faults(self) -> list[str]:
         faults = self.pass_monitor.list_faults()
+        faults += self.durable_files.list_faults("data/segments") + self.cache.files.list_faults("data/cache")
         if errors := self.scrubber.listing_errors:
             faults.append(f"It cannot list {', '.join(sorted(errors))} in data/segments. {errors[min(errors)]}")
         if self.replicas.is_disk_stalled:

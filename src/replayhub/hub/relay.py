@@ -1,4 +1,4 @@
-"""Streams a segment from a peer to a client without a file, for a hub whose cache has no disk space."""
+"""Streams a segment from a peer to a client without a file, for a hub whose cache is full or unwritable."""
 
 import contextlib
 import functools

@@ -60,7 +60,9 @@ class ReplicaStore:
 
     @property
     def is_disk_stalled(self) -> bool:
-        runners = self._files.run_blocking, self._files.incoming_runner, self._node.database.runner
+        runners = [self._node.database.runner]
+        for files in (self._files, self._node.cache.files):  # An acquisition may read the cache, or wait for its space.
+            runners += files.run_blocking, files.incoming_runner
         return any(runner.get_backlog_seconds() > DISK_STALL_SECONDS for runner in runners)
 
     def get_bytes_under_cap(self) -> int | None:

@@ -154,6 +154,8 @@ class SegmentCache:
     async def reclaim_space(self, size: int, extra_disk_bytes: int = 0) -> None:
         """Evict entries until `size` bytes fit in the cache, and `extra_disk_bytes` more on the durable volume."""
         excess_bytes = self._get_excess_bytes(size, extra_disk_bytes)
+        if excess_bytes <= 0 and not size and not self.shares_disk:
+            return  # The caller needs nothing from the cache's disk, which may be stalled.
         while excess_bytes > 0 and (candidates := list(self._generate_eviction_candidates())):
             victim, _ = min(candidates, key=lambda candidate: len(candidate[1]))
             excess_bytes -= self._entries[victim].status.size
@@ -199,6 +201,7 @@ class SegmentCache:
             raise
         self._remove_entry(segment_id)
         self._discarded.pop(segment_id, None)
+        self.files.clear_deletion_failure([segment_id])
         if status := self._volume.get_status(segment_id):
             lifetime_seconds = VERIFICATION_LIFETIME_SECONDS if is_verified else 0.0
             self._entries[segment_id] = CacheEntry(status, get_time() + lifetime_seconds)

@@ -4,9 +4,9 @@ import contextlib
 import functools
 import math
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Collection, Container, Iterable
 
-from replayhub.concurrency import BlockingRunner, TimedRunner
+from replayhub.concurrency import BlockingRunner, TimedRunner, get_time
 from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
@@ -16,6 +16,7 @@ from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import DiskError, TemporaryFile, Volume
 
 MAX_TRANSFER_BLOCK_COUNT = 8
+CREATION_FAILURE_LIFETIME_SECONDS = 60.0  # An idle node makes no further attempt that would clear the failure.
 CATALOG_RESERVE_BYTES = 64 * 1024 * 1024
 """Segments never take the last free bytes of a disk, so that the catalog can still sync and prune."""
 
@@ -27,6 +28,23 @@ class SegmentFiles:
         self.incoming_bytes = 0
         self.incoming_ids: list[str] = []  # One item for each open transfer.
         self.incoming_runner = TimedRunner(run_blocking)  # Its calls are short: one block, or one sync.
+        self._creation_failure: tuple[float, str] | None = None  # The time and error, if the last creation failed.
+        self._deletion_failure: tuple[str, str] | None = None  # The ID and error of one file, until its retry succeeds.
+
+    def list_faults(self, directory_name: str) -> list[str]:
+        """Return a sentence for each kind of write that is failing."""
+        faults = []
+        if self._creation_failure and get_time() - self._creation_failure[0] < CREATION_FAILURE_LIFETIME_SECONDS:
+            faults.append(f"It cannot create files in {directory_name}. {self._creation_failure[1]}")
+        if self._deletion_failure:
+            segment_id, message = self._deletion_failure
+            faults.append(f"It cannot delete {segment_id} in {directory_name}. {message}")
+        return faults
+
+    def clear_deletion_failure(self, segment_ids: Container[str]) -> None:
+        """Call when the files of `segment_ids` no longer await deletion."""
+        if self._deletion_failure and self._deletion_failure[0] in segment_ids:
+            self._deletion_failure = None
 
     def _get_block_allowance(self) -> int:
         """Return how many blocks of memory each incoming segment may hold now."""
@@ -48,11 +66,16 @@ class SegmentFiles:
         created: list[TemporaryFile] = []  # Filled by the thread, so that a cancelled creation is cleaned up too.
         try:
             await self.incoming_runner(lambda: created.append(self.volume.create_temporary_file()))
+            self._creation_failure = None
             incoming = IncomingSegment(
                 verifier, self.volume, created[0], self.incoming_runner, self._get_block_allowance
             )
             with contextlib.closing(incoming):
                 yield incoming
+        except DiskError as error:
+            if not created:
+                self._creation_failure = get_time(), str(error)
+            raise
         finally:
             self.incoming_bytes -= size
             self.incoming_ids.remove(segment_id)
@@ -95,9 +118,13 @@ class SegmentFiles:
         except DiskError:
             return False
 
-    async def delete_each(self, segment_ids: Iterable[str]) -> dict[str, UnavailableError]:
+    async def delete_each(self, segment_ids: Collection[str]) -> dict[str, UnavailableError]:
         """Delete the files that can be deleted, and return the errors of the others by ID."""
-        return await self._collect_errors(self.volume.delete_files, [[segment_id] for segment_id in segment_ids])
+        errors = await self._collect_errors(self.volume.delete_files, [[segment_id] for segment_id in segment_ids])
+        self.clear_deletion_failure(segment_ids)
+        if errors and not self._deletion_failure:
+            self._deletion_failure = min(errors), str(errors[min(errors)])
+        return errors
 
     async def sync_each_name(self, segment_ids: Iterable[str]) -> dict[str, UnavailableError]:
         """Sync the names whose directory can be synced, and return the errors of the others by ID."""

@@ -1,0 +1,83 @@
+"""A hub with a stalled or read-only volume reports it, and does the work that needs no write there."""
+
+import asyncio
+
+import pytest
+
+from tests.harness.scripted_world import run_script
+from tests.simulation.test_disk_errors import raise_disk_error
+from tests.simulation.test_single_copies import describe_problems, save_uncached_segments
+
+
+async def read_segment(world, hub, segment_id):
+    async with world.create_channel(hub).get_segment(segment_id) as download:
+        return b"".join([bytes(chunk) async for chunk in download.chunks])
+
+
+async def save_remote_segment(world):
+    """Return a hub, and the ID of a segment that only its peers have."""
+    (segment_id,) = await save_uncached_segments(world, 1)
+    await asyncio.sleep(1)
+    return next(hub for hub in world.hubs if hub not in world.list_holders(segment_id)), segment_id
+
+
+async def stall_cache_deletion(world):
+    """Return a hub whose cache is on its own disk, which never completes the deletion of a pruned segment."""
+    hub, segment_id = await save_remote_segment(world)
+    await read_segment(world, hub, segment_id)
+    hub.node.cache.shares_disk = False
+    hub.node.cache.files.run_blocking._run_blocking = lambda _function: asyncio.Event().wait()
+    await world.prune_segments(hub, [segment_id])
+    return hub
+
+
+def test_stalled_cache_disk_fails_the_checks():
+    async def run_scenario(world):
+        hub = await stall_cache_deletion(world)
+        await asyncio.sleep(35)
+        assert "has waited for its disk" in await describe_problems(world, hub)
+
+    run_script(run_scenario)
+
+
+def test_stalled_cache_disk_does_not_block_new_replicas():
+    async def run_scenario(world):
+        hub, upload = await stall_cache_deletion(world), world.create_upload(100)
+        storing = hub.process.start_task(hub.node.uploads.store_second_copy(upload, world.read_chunks(upload)))
+        await asyncio.wait([storing], timeout=5)
+        assert hub in world.list_holders(upload.id)
+
+    run_script(run_scenario)
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_undeletable_pruned_file_fails_the_checks_until_it_is_deleted(is_cached):
+    async def run_scenario(world):
+        hub, segment_id = await save_remote_segment(world)
+        await read_segment(world, hub, segment_id)
+        hub = hub if is_cached else world.list_holders(segment_id)[0]
+        volume = (hub.node.cache.files if is_cached else hub.node.durable_files).volume
+        volume.delete_files = raise_disk_error
+        await world.prune_segments(hub, [segment_id])
+        await asyncio.sleep(90)
+        assert f"cannot delete {segment_id}" in await describe_problems(world, hub)
+        del volume.delete_files
+        await asyncio.sleep(15)
+        assert volume.get_status(segment_id) is None
+        assert not await describe_problems(world, hub)
+
+    run_script(run_scenario)
+
+
+def test_hub_with_a_read_only_cache_relays_segments_and_fails_the_checks():
+    async def run_scenario(world):
+        hub, segment_id = await save_remote_segment(world)
+        volume = hub.node.cache.files.volume
+        volume.create_temporary_file = raise_disk_error
+        assert await read_segment(world, hub, segment_id) == world.oracle.payloads[segment_id]
+        assert "cannot create files in data/cache" in await describe_problems(world, hub)
+        del volume.create_temporary_file
+        await read_segment(world, hub, segment_id)
+        assert not await describe_problems(world, hub)
+
+    run_script(run_scenario)
