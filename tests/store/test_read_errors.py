@@ -102,3 +102,17 @@ def test_check_finds_damage_beneath_cached_pages_where_direct_io_is_ignored(file
         assert not small_segments.read_intact(files.volume, [segment_id])
     else:
         assert not asyncio.run(files.verify_file(segment_id, from_disk=True))
+
+
+@pytest.mark.parametrize("method_name", ["stat", "read_bytes"])
+def test_unreadable_metadata_file_keeps_its_name(files, monkeypatch, method_name):
+    files.volume.write_metadata("publications", {"intact": b"1", "unreadable": b"2"})
+    method = getattr(Path, method_name)
+
+    def fail_for_one_file(path, **options):
+        if path.name == "unreadable":
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return method(path, **options)
+
+    monkeypatch.setattr(Path, method_name, fail_for_one_file)
+    assert files.volume.read_metadata("publications") == {"intact": b"1", "unreadable": b""}

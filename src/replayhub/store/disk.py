@@ -239,7 +239,15 @@ class DiskVolume:
             paths = sorted((self.root / directory).iterdir())
         except FileNotFoundError:
             return {}
-        return {path.name: path.read_bytes() if path.stat().st_size else b"" for path in paths if path.is_file()}
+        contents = {}
+        for path in paths:
+            try:
+                if path.is_file():
+                    contents[path.name] = path.read_bytes() if path.stat().st_size else b""
+            except OSError as error:  # Callers treat it like a file that a crash has truncated.
+                logger.warning("The file %s is unreadable: %s.", path, error.strerror)
+                contents[path.name] = b""
+        return contents
 
     @translate_os_errors()
     def write_metadata(self, directory: str, contents: dict[str, bytes]) -> None:

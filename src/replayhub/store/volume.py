@@ -81,7 +81,10 @@ class Volume(Protocol):
         """Make the directory entries of `segment_ids`, or their absence, durable."""
 
     def read_metadata(self, directory: str) -> dict[str, bytes]:
-        """Return the content of the small files in `directory`, by name. A copy of the volume includes them."""
+        """Return the content of the small files in `directory`, by name. A copy of the volume includes them.
+
+        An unreadable file has empty content.
+        """
 
     def write_metadata(self, directory: str, contents: dict[str, bytes]) -> None:
         """Create or overwrite files durably. A crash or an error may leave them truncated."""
