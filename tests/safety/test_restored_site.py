@@ -173,3 +173,22 @@ def test_truncated_token_hash_file_is_refused_and_a_reissue_repairs_it(start_net
         directory.load_agent_token_hash()
     run_cli("kit", "reissue", "--yes", "--kit", directory.agent_kit_path)
     wait_until(lambda: get_authentication_error(network) is None)
+
+
+def test_recovering_site_holds_a_selection_with_a_task_that_it_cannot_check(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    site, agent = network.sites[0], network.open_agent("writer")
+    isolate_site(network)
+    selected, kept = (agent.publish(create_arrays(), task) for task in ("liver", "spleen"))
+    site.stop()
+    site.restore_data(site.back_up_data())
+    site.start()
+    wait_until(lambda: site.get_status().state == "recovering")
+
+    options = "--task=liver", "--task=kidney", "--yes", "--timeout=1s", "--kit", network.get_agent_kit()
+    run_cli("outbox", "discard", *options, expected_exit_code=1)
+
+    network.heal_links()
+    kept.wait()
+    publish_saved(agent)
+    assert selected.status == "queued"

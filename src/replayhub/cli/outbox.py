@@ -1,5 +1,6 @@
 """`replayhub outbox`."""
 
+import itertools
 import time
 from collections.abc import Iterator
 from functools import partial
@@ -11,7 +12,7 @@ from replayhub.cli import options
 from replayhub.cli.output import Progress, format_json, format_table, print_result, require_confirmation
 from replayhub.client.connection import Deadline, NodeConnection
 from replayhub.client.listing import iterate_pages
-from replayhub.client.selectors import check_names, iterate_site_names
+from replayhub.client.selectors import UsedNames, check_names, iterate_site_names
 from replayhub.errors import NotFoundError, UnavailableError, UnreachableError
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.safety import (
@@ -21,6 +22,7 @@ from replayhub.transport.messages.safety import (
     ListOutbox,
     QueuedSegment,
 )
+from replayhub.transport.messages.status import ListSegments
 from replayhub.units import format_age, format_count, format_size
 
 DISCARD_BATCH_SIZE = 64
@@ -122,10 +124,17 @@ def discard_entries(
     if bool(segment_ids) == bool(tasks or agent_name or only_held or selects_all):
         raise click.UsageError("Give either IDs, or at least one of --task, --agent, --held and --all.")
     connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
-    check_names(tasks, [agent_name] if agent_name else [], iterate_site_names(connection))
+    agent_names = [agent_name] if agent_name else []
+    entries = [] if segment_ids else list(_iterate_outbox(connection))
+    queued_names = (UsedNames([entry.task], entry.agents) for entry in entries)
+    used_names = itertools.chain(queued_names, iterate_site_names(connection))
+    # A recovering site lists its segments only once it also uploads, so it must get the selection before the check.
+    defers_check = bool(tasks or agent_names) and not _can_list_segments(connection)
+    if not defers_check:
+        check_names(tasks, agent_names, used_names)
     selected_ids = sorted(set(segment_ids)) or [
         entry.id
-        for entry in _iterate_outbox(connection)
+        for entry in entries
         if (not tasks or entry.task in tasks)
         and (not agent_name or agent_name in entry.agents)
         and (not only_held or entry.hold_reason)
@@ -145,8 +154,18 @@ def discard_entries(
                 progress.show_message(f"Discarded {len(result.discarded_ids):,} of {len(selected_ids):,}")
     finally:  # The IDs that need a prune are no longer listed, so a later failure must not hide them.
         print_result(result, _describe_result(result), as_json=as_json)
+    if defers_check:
+        check_names(tasks, agent_names, used_names)
     if result.needs_prune_ids:
         raise SystemExit(1)
+
+
+def _can_list_segments(connection: NodeConnection) -> bool:
+    try:
+        connection.call_once(ListSegments(), Deadline(connection.timeout_seconds))
+    except UnavailableError:
+        return False
+    return True
 
 
 def _send_next_request(connection: NodeConnection, requests: list[DiscardOutbox], deadline: Deadline) -> DiscardResult:
