@@ -28,6 +28,7 @@ def test_report_with_every_part_at_its_limit_fits():
     report.committed_cursors = report.rejected_sets = dict.fromkeys(names, data)
     report.discards = [replication.Discard("f" * 16, largest)] * replication.MAX_DISCARD_COUNT
     report.revoked_token_hashes = ["f" * 64] * replication.MAX_REVOKED_TOKEN_COUNT
+    report.removed_agents = dict(zip(names, names, strict=True))
 
     assert len(msgspec.msgpack.encode(report.status)) <= replication.MAX_REPORTED_STATUS_BYTES
     assert len(msgspec.msgpack.encode(replication.StoreSiteReport(report))) <= replication.MAX_REPORT_BYTES

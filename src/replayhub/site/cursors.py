@@ -15,6 +15,7 @@ CREATE TABLE IF NOT EXISTS cursors (
     details BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB NOT NULL, fenced BLOB NOT NULL);
 """
+WILDCARD_PREFIX = "*"  # Of an element of `fenced_session_ids` that is no session ID. A valid name cannot contain it.
 
 
 class Session(msgspec.Struct, frozen=True):
@@ -73,9 +74,17 @@ class CursorStore:
         sql = "SELECT 1 FROM removed_agents WHERE agent = ?"
         return agent_name not in self.by_agent and bool(self._database.query(sql, agent_name))
 
-    def list_removed(self, limit: int) -> list[str]:
-        sql = "SELECT agent FROM removed_agents EXCEPT SELECT agent FROM cursors LIMIT ?"
-        return [name for (name,) in self._database.query(sql, limit)]
+    def read_removals(self, limit: int) -> dict[str, str | None]:
+        """Return the last known session ID of each of the latest `limit` removed agents."""
+        sql = """
+        SELECT agent, fenced FROM removed_agents WHERE agent NOT IN (SELECT agent FROM cursors)
+        ORDER BY rowid DESC LIMIT ?
+        """
+        removals = {}
+        for name, fenced in self._database.query(sql, limit):
+            fenced_ids = msgspec.msgpack.decode(fenced, type=tuple[str, ...])
+            removals[name] = next((key for key in fenced_ids if not key.startswith(WILDCARD_PREFIX)), None)
+        return removals
 
     async def remove(self, cursor: Cursor) -> None:
         """R14: `handed` outlives the cursor, so a later use of the name gets nothing twice as unseen."""

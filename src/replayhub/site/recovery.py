@@ -126,12 +126,15 @@ class SiteRecovery:
 
     async def _restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
         """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""
-        agent_names = sorted(self._cursors.by_agent.keys() | (report.committed_cursors if report else {}))
+        reported_names = [*report.committed_cursors, *report.removed_agents] if report else []
+        agent_names = sorted({*self._cursors.by_agent, *reported_names})
         async with self._cursors.locks.hold(*agent_names):
             cursors = []
             for cursor in map(self._cursors.get_or_create, agent_names):
                 if report and self._was_removed(cursor, report):
                     ended_ids, handed = list_ended_sessions(cursor), cursor.handed | presumed_handed
+                    if last_id := report.removed_agents[cursor.agent]:
+                        ended_ids = tuple(dict.fromkeys([last_id, *ended_ids]))
                     await self._cursors.remove(replace(cursor, handed=handed, fenced_session_ids=ended_ids))
                 else:
                     cursors.append(self._apply_report(cursor, report))

@@ -119,8 +119,8 @@ class Reporter:
             status, cursors = self._get_status().limit_reasons(), list(self._cursors.by_agent.values())
             version = node.disk.recovery_count, node.disk.get_version()
             withdrawals = node.database.get_value(DISCARDS_KEY, list[Discard]) or [], self._tokens.revoked_hashes
-            removed_names = self._cursors.list_removed(MAX_AGENT_COUNT)
+            removals = self._cursors.read_removals(MAX_AGENT_COUNT)
             committed, rejected, self._omitted_names = await self._exporter.export_cursors(cursors)
         return SiteReport(
-            status, committed, *version, *withdrawals, rejected, node.environment.get_wall_time(), removed_names
+            status, committed, *version, *withdrawals, rejected, node.environment.get_wall_time(), removals
         )

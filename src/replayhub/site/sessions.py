@@ -19,7 +19,7 @@ from replayhub.errors import (
     UnavailableError,
 )
 from replayhub.node.base import Node
-from replayhub.site.cursors import Cursor, CursorStore, Session
+from replayhub.site.cursors import WILDCARD_PREFIX, Cursor, CursorStore, Session
 from replayhub.site.mirror import CatalogMirror
 from replayhub.transport.messages.agent import (
     Checkpoint,
@@ -104,13 +104,11 @@ class Sessions:
             self._reserved_names.remove(agent_name)
 
     async def _open_session(self, cursor: Cursor, request: OpenAgent) -> Cursor:
-        fenced_ids = cursor.fenced_session_ids
         if cursor.session and request.previous_session:
             self._check_not_fenced(cursor, request.previous_session)
-        was_removed = request.previous_session is not None and self._cursors.is_removed(request.agent)
-        if was_removed and request.previous_session not in fenced_ids:  # A recovery forgets sessions.
-            self._node.check_ready()  # After a rollback, an unknown session may be later than the removal.
-        if request.session in fenced_ids or was_removed:
+        elif request.previous_session and self._cursors.is_removed(request.agent):
+            self._check_follows_removal(cursor, request.previous_session)
+        if request.session in cursor.fenced_session_ids:
             raise self._create_fenced_error(request.agent)
         if request.checkpoint:
             committed = await self._import_checkpoint(request.agent, request.checkpoint)
@@ -129,12 +127,24 @@ class Sessions:
             fenced_session_ids=list_ended_sessions(cursor),
         )
 
+    def _get_wildcard(self) -> str:
+        """Return the element of `fenced_session_ids` that matches every session until the site's next recovery."""
+        return f"{WILDCARD_PREFIX}{self._node.disk.recovery_count}"
+
+    def _check_follows_removal(self, cursor: Cursor, session_id: str) -> None:
+        """An unknown session is one that a recovery forgot. It precedes a removal that no recovery has followed."""
+        self._check_not_fenced(cursor, session_id)
+        if self._get_wildcard() in cursor.fenced_session_ids:
+            self._node.check_ready()  # A recovery may be about to follow.
+            raise self._create_fenced_error(cursor.agent)
+
     async def handle_remove(self, _principal: Principal, request: RemoveAgent) -> Empty:
         async with self._cursors.locks.hold(request.agent):
             cursor = self._cursors.by_agent.get(request.agent)
             if cursor is None:
                 raise NotFoundError(f"{self._node.name} has no agent {request.agent}. See 'replayhub agent list'.")
-            await self._cursors.remove(replace(cursor, fenced_session_ids=list_ended_sessions(cursor)))
+            fenced_ids = *list_ended_sessions(cursor), self._get_wildcard()
+            await self._cursors.remove(replace(cursor, fenced_session_ids=fenced_ids))
             return Empty()
 
     async def handle_get_initial_checkpoint(self, _principal: Principal, request: GetInitialCheckpoint) -> Checkpoint:

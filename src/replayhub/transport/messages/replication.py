@@ -105,7 +105,8 @@ class SiteReport(msgspec.Struct):
     revoked_token_hashes: Annotated[list[str], msgspec.Meta(max_length=MAX_REVOKED_TOKEN_COUNT)] = []  # Of agents.
     rejected_sets: PortableSets = {}
     time: Timestamp | None = None  # By the site's clock, like the times in `status`.
-    removed_agents: Annotated[list[Name], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = []
+    # The last session ID of each, if the site knew it.
+    removed_agents: Annotated[dict[Name, Name | None], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}
 
     @property
     def version(self) -> tuple[int, int]:
