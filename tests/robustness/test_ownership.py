@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.harness import publish_saved, run_cli, wait_until
+from tests.harness import create_arrays, publish_saved, run_cli, wait_until
 
 UNOWNED_ARCHIVE_PATH = Path(__file__).parents[1] / "formats" / "version-1.zip"
 
@@ -70,3 +70,27 @@ def test_empty_peer_confirms_a_directory_only_if_it_lost_its_own(create_network,
     else:
         peer.start()
         assert_refused(hub, "a hub of another network")
+
+
+def test_refusal_of_a_carried_outbox_without_an_owner_names_a_remedy_that_keeps_it(start_network, tmp_path):
+    network = start_network(2, 1, use_proxy=True)
+    [site] = network.sites
+    site.stop()
+    backup_path = site.back_up_data()
+    network.start_nodes()
+    agent = network.open_agent("writer")
+    network.partition_nodes([site])
+    receipt = agent.publish(create_arrays(), "liver")
+    site.stop()
+    shutil.copytree(site.data_path / "segments", tmp_path / "carried")
+    site.restore_data(backup_path)
+    shutil.copytree(tmp_path / "carried", site.data_path / "segments", dirs_exist_ok=True)
+    owner_path = site.data_path / "segments" / "owner"
+    owner = owner_path.read_text().strip()
+    owner_path.write_text("")
+
+    assert f"write {owner!r}" in run_cli("site", "serve", site.config_path, expected_exit_code=1).stderr
+    owner_path.write_text(owner)
+    network.heal_links()
+    site.start()
+    receipt.wait()

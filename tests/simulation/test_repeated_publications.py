@@ -74,3 +74,18 @@ def test_saved_segment_stays_saved(stopped_hub_count):
         return await channel.call(GetReceipts(segment_ids))
 
     assert run_script(script, hub_count=2) == ["saved"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Without an outbox file, a receipt follows the listing.")
+def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_its_file():
+    async def script(world):
+        segment_ids, site = await world.save_segments(1), world.sites[0]
+        for hub in world.hubs:
+            hub.crash()
+        await world.publish_segment(world.create_upload(0))
+        for machine in (*world.hubs, site):
+            machine.disk.durable.names.clear()
+        await world.wait_until(lambda: not site.node.outbox.entries)
+        return await world.create_channel(site).call(GetReceipts(segment_ids))
+
+    assert run_script(script, hub_count=2) != ["saved"]

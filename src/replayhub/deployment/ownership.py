@@ -67,7 +67,9 @@ class Ownership:
             lookup = node.catalog.look_up(segment_ids, skip_damaged_adds=True)
             sql = f"SELECT 1 FROM {'replicas' if self._is_hub else 'publications'} WHERE {ID_IN_LIST}"
             if not (lookup.adds or lookup.prunes or database.query(sql, encode_list(segment_ids))):
-                self.refuse_data("a node with another catalog", path)
+                # A restored database knows none of the node's own later files either, and those may be the only copies.
+                remedy = f"If it is this node's, and newer than a restored database, write {self._owner!r} to 'owner'. "
+                self.refuse_data("a node with another catalog", path, remedy)
 
     async def record_owner(self, database: Database) -> None:
         """The database is last, so the volumes of one that names its owner do too. A full disk defers the rest."""
