@@ -79,3 +79,35 @@ def test_repair_add_of_an_earlier_release_stops_nothing(abandoned, monkeypatch, 
     result = import_segments(NetworkClient.from_admin_kit(network.admin_kit, 30), NodeDirectory(hub.directory), print)
 
     assert (result.imported_count, list(result.errors)) == ((1, []) if has_publication else (0, [segment_id]))
+
+
+def test_unreadable_catalog_is_an_error_even_without_an_unlisted_file(abandoned):
+    network, hub, segment_id = abandoned
+    hub.damage_database()
+    hub.get_segment_path(segment_id).unlink()
+
+    assert list(import_directory(network, hub, expected_exit_code=1)["errors"]) == [str(hub.data_path / "catalog.db")]
+
+
+def test_saved_segment_without_a_file_is_an_error_until_it_is_listed(abandoned):
+    network, hub, segment_id = abandoned
+    hub.get_segment_path(segment_id).unlink()
+
+    assert list(import_directory(network, hub, expected_exit_code=1)["errors"]) == [segment_id]
+
+    assert import_directory(network, network.hubs[3])["imported_count"] == 1
+    wait_until(lambda: all(member.get_status().segment_count == 1 for member in network.hubs[:2]))
+    assert import_directory(network, hub)["errors"] == {}
+
+
+@pytest.mark.parametrize("commands", [["suspend"], ["suspend", "resume"]], ids="-".join)
+def test_segment_of_a_site_that_was_suspended_meanwhile_needs_the_flag(abandoned, commands):
+    network, hub, segment_id = abandoned
+    for command in commands:
+        network.run_admin_cli("site", command, network.sites[0].name, "--reason", "recall")
+
+    result = import_directory(network, hub, expected_exit_code=1)
+
+    assert (result["imported_count"], list(result["errors"])) == (0, [segment_id])
+    arguments = "hub", "import", hub.directory, "--allow-site", network.sites[0].name
+    assert "Imported 1 segment." in network.run_admin_cli(*arguments).stdout

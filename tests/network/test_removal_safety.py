@@ -57,7 +57,8 @@ def test_last_copies_need_their_own_flag_and_can_be_imported_except_pruned_ones(
     second = import_directory(network, removed[1])
     assert (second["imported_count"], second["present_count"], second["pruned_count"]) == (1, 1, 2)
     removed[1].damage_database()
-    assert list(import_directory(network, removed[1], expected_exit_code=1)["errors"]) == [pruned_there.id]
+    errors = import_directory(network, removed[1], expected_exit_code=1)["errors"]
+    assert list(errors) == [str(removed[1].data_path / "catalog.db"), pruned_there.id]
     network.wait_until_listed([intact.id, damaged.id])
     network.wait_until_settled([intact.id, damaged.id])
     (entry,) = survivors[0].channel.call(LookUpSegments([intact.id])).live

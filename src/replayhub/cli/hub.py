@@ -135,9 +135,18 @@ def cancel_drain(name: str, kit_path: Path, reason: str, as_json: bool) -> None:
 @command.command("import")
 @click.argument("directory", type=options.DIRECTORY)
 @options.kit_option
+@click.option(
+    "--allow-site",
+    "allowed_sites",
+    type=options.create_name_type("site"),
+    multiple=True,
+    help="Import this site's unlisted segments although it is or was suspended or revoked. Repeatable.",
+)
 @options.create_timeout_option("60s", "each request")
 @options.json_option
-def import_segments(directory: Path, kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
+def import_segments(
+    directory: Path, kit_path: Path, allowed_sites: tuple[str, ...], timeout_seconds: float, as_json: bool
+) -> None:
     """Bring back segments from a removed hub's directory.
 
     Uploads the saved segments that no running hub holds, except pruned ones. Changes nothing in DIRECTORY, and is safe
@@ -149,7 +158,7 @@ def import_segments(directory: Path, kit_path: Path, timeout_seconds: float, as_
 
     client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
     with Progress() as progress:
-        result = disk_import.import_segments(client, NodeDirectory(directory), progress.show_message)
+        result = disk_import.import_segments(client, NodeDirectory(directory), progress.show_message, allowed_sites)
     summary = (
         f"Imported {format_count(result.imported_count, 'segment')}. Skipped {result.present_count:,} that a hub "
         f"holds, {result.pruned_count:,} pruned and {result.unsaved_count:,} that no catalog lists."

@@ -3,13 +3,13 @@
 import contextlib
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 import msgspec
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
-from replayhub.catalog.settings import HubMember
+from replayhub.catalog.settings import HubMember, Settings, SiteAccess
 from replayhub.catalog.view import CatalogView, Lookup, select_publications
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import NetworkClient
@@ -31,11 +31,14 @@ class ImportResult(msgspec.Struct):
     present_count: int = 0  # A ready hub has an intact replica.
     pruned_count: int = 0
     unsaved_count: int = 0  # No catalog lists them. Each is also in `errors`.
-    errors: dict[str, str] = {}  # By segment ID, or by the path of an unreadable directory.
+    errors: dict[str, str] = {}  # By segment ID, or by the path of an unreadable directory or catalog.
 
 
 def import_segments(
-    client: NetworkClient, directory: NodeDirectory, show_progress: Callable[[str], None]
+    client: NetworkClient,
+    directory: NodeDirectory,
+    show_progress: Callable[[str], None],
+    allowed_sites: Collection[str] = (),
 ) -> ImportResult:
     """Upload the saved, unpruned segments in `directory` that no running hub holds. Nothing in it is changed."""
     identity = directory.load_identity()
@@ -43,37 +46,58 @@ def import_segments(
         raise ConfigurationError(f"{directory.path} belongs to another network than the kit.")
     if not client.settings.get(HubMember, identity.name):
         raise ConfigurationError(f"{directory.path} belongs to {identity.name}, which was never a hub.")
-    with _open_catalog_copy(directory.data_path) as catalog:
-        importer = _Importer(client, directory.data_path / "segments", catalog, show_progress)
-        for batch in SegmentIdSet(importer.iterate_file_ids()).iterate_batches():
-            importer.import_batch(batch)
+    client.check_site_names(allowed_sites)
+    importer = _Importer(client, directory.data_path, show_progress)
+    with contextlib.ExitStack() as stack:
+        with importer.report_catalog_error():
+            importer.catalog = stack.enter_context(_open_catalog_copy(directory.data_path))
+        disk_settings = importer.catalog.settings if importer.catalog else Settings()
+        excluded_sites = _find_possibly_recalled_sites(client.settings, disk_settings).difference(allowed_sites)
+        file_ids = SegmentIdSet(importer.iterate_file_ids())
+        for batch in file_ids.iterate_batches():
+            importer.import_batch(batch, excluded_sites)
+        importer.report_missing_files(file_ids)
         importer.report_abandoned_prunes()
     return importer.result
 
 
+def _find_possibly_recalled_sites(network_settings: Settings, disk_settings: Settings) -> set[str]:
+    """A recall begins with a suspension, and cannot select the segments that only removed hubs list."""
+    return {
+        name
+        for name, access in network_settings.get_all(SiteAccess).items()
+        if access.state != "active" or access != disk_settings.get(SiteAccess, name)
+    }
+
+
 @contextlib.contextmanager
-def _open_catalog_copy(data_path: Path) -> Iterator[CatalogView | None]:
-    """Yield the disk's catalog, or None if it is missing or damaged. Opening a database writes, so this is a copy."""
-    with tempfile.TemporaryDirectory() as copy_directory, contextlib.ExitStack() as stack:
-        catalog = None
-        with contextlib.suppress(OSError, DatabaseDamagedError):
-            for path in (data_path / "catalog.db", *data_path.glob("catalog.db-wal")):
-                shutil.copyfile(path, Path(copy_directory, path.name))
-            migrate_catalog(Path(copy_directory, "catalog.db"))
-            database = Database(Path(copy_directory, "catalog.db"), run_in_thread)
-            catalog = CatalogView(stack.enter_context(contextlib.closing(database)), [])
-        yield catalog
+def _open_catalog_copy(data_path: Path) -> Iterator[CatalogView]:
+    """Yield the disk's catalog. Opening a database writes, so this is a copy."""
+    with tempfile.TemporaryDirectory() as copy_directory:
+        for path in (data_path / "catalog.db", *data_path.glob("catalog.db-wal")):
+            shutil.copyfile(path, Path(copy_directory, path.name))
+        migrate_catalog(Path(copy_directory, "catalog.db"))
+        with contextlib.closing(Database(Path(copy_directory, "catalog.db"), run_in_thread)) as database:
+            yield CatalogView(database, [])
 
 
 class _Importer:
-    def __init__(
-        self, client: NetworkClient, path: Path, catalog: CatalogView | None, show_progress: Callable[[str], None]
-    ) -> None:
+    def __init__(self, client: NetworkClient, data_path: Path, show_progress: Callable[[str], None]) -> None:
         self.result = ImportResult()
+        self.catalog: CatalogView | None = None  # The disk's, unless it cannot be opened.
         self._hub = client.select_ready_hub()
-        self._path = path
-        self._catalog = catalog
+        self._path = data_path / "segments"
+        self._catalog_path = data_path / "catalog.db"
         self._show_progress = show_progress
+
+    @contextlib.contextmanager
+    def report_catalog_error(self) -> Iterator[None]:
+        """Record a failed read of the disk's catalog as an error of the import, which continues."""
+        try:
+            yield
+        except (OSError, DatabaseDamagedError, UnavailableError) as error:
+            message = f"It is unreadable, and may have segments or prunes that the network lacks. {error}"
+            self.result.errors.setdefault(str(self._catalog_path), message)
 
     def iterate_file_ids(self) -> Iterator[str]:
         for shard in [path for path in self._path.iterdir() if path.name in SHARDS]:
@@ -82,7 +106,7 @@ class _Importer:
             except OSError as error:
                 self.result.errors[str(shard)] = str(error)
 
-    def import_batch(self, segment_ids: list[str]) -> None:
+    def import_batch(self, segment_ids: list[str], excluded_sites: set[str]) -> None:
         result, network, disk = self.result, self._hub.call(LookUpSegments(segment_ids)), self._look_up(segment_ids)
         listed = {entry.id: entry for entry in network.live}
         # P5: hubs that were removed together may have been the only ones with a prune, so the disk's prunes count too.
@@ -105,6 +129,11 @@ class _Importer:
                         "No hub lists it, and the disk's catalog does not name its publisher. Publish the file "
                         "again, or give up on it with 'replayhub prune'."
                     )
+                elif sites := excluded_sites.intersection(item.site for item in disk.adds[segment_id].values()):
+                    result.errors[segment_id] = (
+                        f"No hub lists it, and its site {min(sites)} is or was suspended or revoked. If its data was "
+                        f"recalled, prune this ID. Otherwise pass --allow-site {min(sites)}."
+                    )
                 else:
                     self._upload_file(Upload(segment_id, add.size, add.agent, add.site))
             else:  # The disk's catalog may be recovering, restored or behind, so absence from it proves nothing.
@@ -113,6 +142,25 @@ class _Importer:
                     "No catalog lists it, but it may have been saved. Keep the file until the import of another "
                     "removed hub or a new publication lists it, or give up on it with 'replayhub prune'."
                 )
+
+    def report_missing_files(self, file_ids: SegmentIdSet) -> None:
+        """Name the saved segments that have no file on the disk, and that the network neither lists nor has pruned."""
+        self._show_progress("Looking for saved segments without a file")
+        absent_ids = SegmentIdSet(segment_id for segment_id in self._iterate_saved_ids() if segment_id not in file_ids)
+        for batch in absent_ids.iterate_batches():
+            network = self._hub.call(LookUpSegments(batch))
+            for segment_id in sorted(set(batch).difference(network.pruned_ids, (entry.id for entry in network.live))):
+                self.result.errors[segment_id] = (
+                    f"It was saved, but no hub lists it, and its file is not in {self._path}. Mount or copy all of "
+                    "that directory, import another removed hub, or give up on it with 'replayhub prune'."
+                )
+
+    def _iterate_saved_ids(self) -> Iterator[str]:
+        position: int | None = 0
+        with self.report_catalog_error():
+            while self.catalog and position is not None:
+                adds, position = self.catalog.list_page(position)
+                yield from (add.id for add in adds)
 
     def report_abandoned_prunes(self) -> None:
         """Name the listed segments that the disk has pruned. A removed hub is not trusted to delete anything itself."""
@@ -130,10 +178,10 @@ class _Importer:
         return {segment_id for segment_id, is_intact in results.items() if is_intact}
 
     def _look_up(self, segment_ids: list[str]) -> Lookup | None:
-        try:
-            return self._catalog.look_up(segment_ids) if self._catalog else None
-        except (DatabaseDamagedError, UnavailableError):
-            return None
+        with self.report_catalog_error():
+            if self.catalog:
+                return self.catalog.look_up(segment_ids)
+        return None
 
     def _upload_file(self, upload: Upload) -> None:
         connection = self._hub.connection
