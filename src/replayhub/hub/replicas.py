@@ -8,7 +8,7 @@ import msgspec
 
 from replayhub.catalog.settings import HubMember
 from replayhub.catalog.view import CatalogDamagedError
-from replayhub.concurrency import KeyedLock, get_time
+from replayhub.concurrency import KeyedLock, gather_all, get_time
 from replayhub.errors import InvalidRequestError, ReplayHubError, StorageFullError, UnavailableError
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
@@ -238,6 +238,14 @@ class ReplicaStore:
             return self._files.get_size(replica.id) == replica.size
         except DiskError:
             return False
+
+    async def verify_unopenable(self, replicas: list[Replica]) -> None:
+        """Stop counting those of `replicas` whose file is missing, truncated or inaccessible."""
+        held = [replica for replica in replicas if replica.state == ReplicaState.HELD]
+        suspect_ids = await self._node.environment.run_blocking(
+            lambda: [replica.id for replica in held if not self.can_open_file(replica)]
+        )
+        await gather_all(*map(self.verify_replica, suspect_ids))
 
     async def detect_missing_file(self, segment_id: str) -> None:
         if self._volume.get_status(segment_id) is None and self.index.get_state(segment_id) == ReplicaState.HELD:

@@ -8,7 +8,7 @@ import logging
 
 import msgspec
 
-from replayhub.concurrency import RateLimiter, gather_all, get_time, map_concurrently
+from replayhub.concurrency import RateLimiter, get_time, map_concurrently
 from replayhub.errors import StorageFullError
 from replayhub.hub.replica_index import Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
@@ -86,17 +86,10 @@ class Scrubber:
         after_id, checked_count, rate_limiter = "", 0, RateLimiter(SIZE_CHECKS_PER_SECOND)
         while page := self._replicas.index.list_page(after_id, PAGE_REPLICA_COUNT):
             await rate_limiter.consume(len(page))
-            await self._verify_unopenable(page)
+            await self._replicas.verify_unopenable(page)
             after_id, checked_count = page[-1].id, checked_count + len(page)
         self.has_checked_sizes = True
         await asyncio.sleep(SIZE_CHECK_INTERVAL_SECONDS + SIZE_CHECK_INTERVAL_SECONDS_PER_REPLICA * checked_count)
-
-    async def _verify_unopenable(self, page: list[Replica]) -> None:
-        held = [replica for replica in page if replica.state == ReplicaState.HELD]
-        suspect_ids = await self._environment.run_blocking(
-            lambda: [replica.id for replica in held if not self._replicas.can_open_file(replica)]
-        )
-        await gather_all(*map(self._replicas.verify_replica, suspect_ids))
 
     async def advance_pass(self) -> None:
         """Scrub the next page. Progress is stored, so frequent restarts cannot keep a pass from finishing."""

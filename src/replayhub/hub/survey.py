@@ -89,8 +89,12 @@ class Surveyor:
         self._get_state = get_state
         self._request_failure_times: dict[str, list[float]] = {}  # By hub, of its latest consecutive AcquireReplicas.
 
-    async def survey_hubs(self, segment_ids: list[str], *, should_recheck: bool = False) -> Survey:
-        request = SurveyReplicas(segment_ids, should_recheck)
+    async def survey_hubs(
+        self, segment_ids: list[str], *, should_recheck: bool = False, should_open_files: bool = False
+    ) -> Survey:
+        if should_open_files:
+            await self._replicas.verify_unopenable(self._index.get_replicas(segment_ids))
+        request = SurveyReplicas(segment_ids, should_recheck, should_open_files)
         responses = await call_each(self._node.links.list_reachable(), request, SURVEY_TIMEOUT_SECONDS)
         for name in filter(self._is_failing_requests, responses):
             responses[name].failed_ids = segment_ids
@@ -169,6 +173,8 @@ class Surveyor:
         return Holdings(self._get_state(), held_ids, request.nonce, retiring_ids)
 
     async def handle_survey(self, _principal: Principal, request: SurveyReplicas) -> Holdings:
+        if request.should_open_files:
+            await self._replicas.verify_unopenable(self._index.get_replicas(request.ids))
         holdings = self._describe_holdings(request.ids)
         if request.should_recheck:
             await self._index.schedule_checks(holdings.held_ids)
@@ -219,7 +225,9 @@ class Surveyor:
         faulty_ids = [segment.id for segment in page.segments]
         for should_recheck in (False, request.excluded_hub is None):  # One survey can miss a copy that is moving.
             if faulty_ids:
-                survey = await self.survey_hubs(faulty_ids, should_recheck=should_recheck)
+                survey = await self.survey_hubs(
+                    faulty_ids, should_recheck=should_recheck, should_open_files=request.excluded_hub is not None
+                )
                 counts = {item: survey.count_ready_holders(item, request.excluded_hub) for item in faulty_ids}
                 deficient_ids = [segment_id for segment_id, count in counts.items() if count < request.required_count]
                 faulty_ids = list(self._node.catalog.look_up(deficient_ids).adds)
