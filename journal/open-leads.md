@@ -1,0 +1,41 @@
+# Open leads
+
+Model testers left these suspicions untried. Each comes from reading the code, unless it says otherwise.
+Confirmed bugs are in the README's [known issues](../README.md#known-issues).
+
+## Hubs and the operator's commands
+
+- `_confirm_replacement` reports success without a confirmation if only hubs of an earlier release answer.
+- If a full disk fails `append_records` after a join code is claimed, the code is still used up.
+- A site's repair copy stays in its evictable cache while no two hubs can store it, although it may be the last copy.
+- Each flap of a link makes all repair retries due again, which may prolong a restart storm.
+- Every site fetches a hub's whole list of lost segments repeatedly: 129 of 224 profile samples in one overloaded run.
+- `audit` dates a prune by one hub's clock, which made it 14 days wrong in one run with skewed clocks.
+- A restore brings back a `metrics.token` that was replaced after the backup.
+- An I/O error inside SQLite during the catalog's migration logged a traceback at `91a5c58`.
+- No metric or alert covers a lost or unreadable outbox file.
+- `ReplayhubSiteSilent` probably fires for a suspended site.
+
+## Sites and clients
+
+- With an empty `owner` file, a restored database and only newer outbox files, `check_unowned_segments` should refuse with a remedy that drops the outbox.
+- An upgrade writes no `segments/discards` files for the discards that are already in the database.
+- On a full disk, a site holds the segments of a refused discard only in memory.
+- A `PUT` without an agent is queued as `unknown`, and should then block every agent's `flush`. That name is not reserved.
+- Under a quota or an inode limit, the cache should never free space for the outbox.
+- Limited pulls should starve a task outside `prefetch_tasks`, as in [CN7](bugs/cn7-limited-pull-starves-uncached-task.md).
+- A mapped `Segment` seems to keep the blocks of its evicted file: once, with 115 MiB free, a pull of eight 40 MB segments ended after one.
+- At `91a5c58`, `load_state_dict` with `version=2**70` raised `OverflowError`, and so did the next `state_dict()`.
+- At `91a5c58`, `find_excluded([1])` raised a bare `TypeError`, and a NUL in `ca_bundle` gave a traceback.
+
+## Cases that no tester ran on real processes
+
+- Over 10,000 discards, and a kill or power loss during `discard`.
+- Repair uploads that fill the outbox.
+- SI1 in a partial partition, and whether SI7 delays the mirroring of cursors.
+- A full disk during the catalog's migration, and injected faults during a hub's migration.
+- A restore over a running node, or from a backup that predates a renewal of credentials.
+- Alerts other than `NodeNotReady`, `SiteSilent` and `OutboxStalled`, and those three beyond `pending`.
+- Several documented limits at their boundaries, including a hub's request limits and the inventory's rules.
+- A segment of version 2 by `PUT`.
+- The fixes for damaged `owner` files, CL5, CL6, CL11 and CL16, which their retester only read.
