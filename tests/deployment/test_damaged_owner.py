@@ -42,6 +42,6 @@ def test_other_owner_is_refused(tmp_path, text):
         start_with_owner(tmp_path, text.encode())
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="The file has no checksum.")
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="OT3: the file has no checksum.")
 def test_damage_that_yields_another_valid_name_is_repaired(tmp_path):
     assert start_with_owner(tmp_path, flip_bits(0, 1)) == OWNER_TEXT

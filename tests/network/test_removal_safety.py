@@ -116,7 +116,7 @@ def test_import_names_listed_segments_whose_prune_was_abandoned(start_network):
     assert import_directory(network, removed_hub)["errors"] == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The operator must repeat an abandoned prune.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OT4: the operator must repeat an abandoned prune.")
 def test_import_applies_an_abandoned_prune(start_network):
     network, removed_hub, pruned_id = abandon_prune(start_network)
 

@@ -74,7 +74,7 @@ def test_session_after_the_removal_continues(steps):
         "old report rebuild remove",
         pytest.param(
             "old report rebuild remove rebuild",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="The removal knew no session ID."),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="RC3: the removal knew no session ID."),
         ),
     ],
 )

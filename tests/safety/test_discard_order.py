@@ -191,7 +191,7 @@ def test_discard_that_a_recovering_site_refuses_stops_the_upload(run_scenario):
 
 
 NO_COPY_OF_DISCARD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only the site's lost disk had the discard."
+    strict=True, raises=AssertionError, reason="K17: only the site's lost disk had the discard."
 )
 
 

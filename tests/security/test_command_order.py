@@ -70,7 +70,7 @@ def test_later_commands_win_at_hubs_that_missed_the_earlier_ones(create_network)
     [
         True,
         pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only clocks order them.")
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="RA4: only clocks order them.")
         ),
     ],
 )

@@ -151,7 +151,9 @@ def test_failed_replacement_that_arrives_before_its_retry_voids_no_later_grant()
         ("hub-x", "hub-y"),
         pytest.param(
             ("hub-1", "hub-2", "hub-x", "hub-y"),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="No upgraded hub sets has_started."),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="Void hub: no upgraded hub sets has_started."
+            ),
         ),
     ],
 )
@@ -202,7 +204,7 @@ def test_refused_join_does_not_consume_the_code():
     run_script(script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A schema does not record the token that set it.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K13: a schema does not record the token that set it.")
 def test_replaced_operator_token_cannot_remove_a_schema_at_uninformed_hubs():
     async def script(world):
         await world.create_channel(world.hubs[0]).call(SetSchema("task", {"reward": ColumnSchema("F32")}))

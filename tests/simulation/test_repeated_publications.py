@@ -48,7 +48,9 @@ async def fill_outbox(world):
     await world.publish_segment(world.create_upload(1))
 
 
-NEEDS_SPACE = pytest.mark.xfail(strict=True, raises=OutboxFullError, reason="The repeat may be the only intact copy.")
+NEEDS_SPACE = pytest.mark.xfail(
+    strict=True, raises=OutboxFullError, reason="CL10: the repeat may be the only intact copy."
+)
 
 
 @pytest.mark.parametrize("index", [pytest.param(0, id="saved", marks=NEEDS_SPACE), pytest.param(1, id="queued")])
@@ -62,7 +64,7 @@ def test_repeat_needs_no_space_in_the_outbox(index):
     run_script(script, hub_count=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="All receipts of a segment have its latest status.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CL10: all receipts of a segment have its latest status.")
 @pytest.mark.parametrize("stopped_hub_count", [1, 2])
 def test_saved_segment_stays_saved(stopped_hub_count):
     async def script(world):
@@ -76,7 +78,9 @@ def test_saved_segment_stays_saved(stopped_hub_count):
     assert run_script(script, hub_count=2) == ["saved"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Without an outbox file, a receipt follows the listing.")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="RC1: without an outbox file, a receipt follows the listing."
+)
 def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_its_file():
     async def script(world):
         segment_ids, site = await world.save_segments(1), world.sites[0]
