@@ -120,7 +120,12 @@ def catch_up_catalog(hub: HubConnection) -> str | None:
 
 def check_unlisted_replicas(client: NetworkClient, site_names: Iterable[str]) -> None:
     """Raise ConflictError if hubs keep interrupted uploads of these sites, which a later schema could list."""
-    groups = [hub.unlisted_ids for hub in client.rank_hubs()]
+    hubs, errors = client.fetch_statuses()
+    if len(errors) > 1:  # Such a replica is on two hubs.
+        raise UnavailableError(
+            f"{', '.join(errors)} did not answer, and may keep unlisted uploads. Repeat the command."
+        )
+    groups = [hub.unlisted_ids for hub in hubs.values()]
     if segment_ids := {item for name in site_names for group in groups for item in group.get(name, ())}:
         raise ConflictError(
             "Hubs also keep unlisted uploads of the selected sites, which no selector matches and a change of the "
