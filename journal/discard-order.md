@@ -19,7 +19,8 @@ records, and discards that a recovering site refuses.
 The first version read the records alone. A test of all combinations of four backups showed that it deleted a file of whose
 second publication only a newer database knew. Such a file is now held.
 
-**Cost.** One more sync in sequence before each receipt, and one before the removal of a saved file. Neither was timed.
+**Cost.** One more sync in sequence before each receipt, and one before the removal of a saved file. Neither was timed
+alone; [all fixes together](../docs/performance.md#cost-of-the-fixes-in-020) were.
 One inode for each discarded publication, for good.
 
 **Limits.** A segment file that is copied without its record, into an outbox that has only the record of an earlier,

@@ -5,7 +5,11 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
 ## Hubs and the operator's commands
 
-- `_confirm_replacement` reports success without a confirmation if only hubs of an earlier release answer.
+- `prune --site` once exited with 0 while two slow hubs kept an unlisted upload. `check_unlisted_replicas` omits hubs that answer late.
+- That check does not run for `--task` or `--agent` without `--site`.
+- `hub import` does not report a revocation, suspension or schema that only the removed hubs stored.
+- Intact files that an earlier release quarantined after a read error are neither hashed again nor imported.
+- An unreadable directory of replicas should make a hub refuse its peers' segments with that prefix too.
 - If a full disk fails `append_records` after a join code is claimed, the code is still used up.
 - A site's repair copy stays in its evictable cache while no two hubs can store it, although it may be the last copy.
 - Each flap of a link makes all repair retries due again, which may prolong a restart storm.
@@ -18,7 +22,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
 ## Sites and clients
 
-- With an empty `owner` file, a restored database and only newer outbox files, `check_unowned_segments` should refuse with a remedy that drops the outbox.
 - An upgrade writes no `segments/discards` files for the discards that are already in the database.
 - On a full disk, a site holds the segments of a refused discard only in memory.
 - A `PUT` without an agent is queued as `unknown`, and should then block every agent's `flush`. That name is not reserved.
@@ -38,4 +41,5 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - Alerts other than `NodeNotReady`, `SiteSilent` and `OutboxStalled`, and those three beyond `pending`.
 - Several documented limits at their boundaries, including a hub's request limits and the inventory's rules.
 - A segment of version 2 by `PUT`.
+- The census with a large catalog, and a retest of the fixes for AC5, K21, K22 and K33e.
 - The fixes for damaged `owner` files, CL5, CL6, CL11 and CL16, which their retester only read.

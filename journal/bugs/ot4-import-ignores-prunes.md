@@ -1,4 +1,4 @@
-# OT4: `hub import` ignored the prunes of the disk
+# OT4: `hub import` ignored the prunes of the disk (partly open)
 
 **Found by** a model tester.
 

@@ -7,3 +7,5 @@
 - **Fix:** the bounds stay within the hubs' readings.
 - **Test:** `tests/network/test_unheard_clocks.py::test_one_site_clock_does_not_overrule_hubs_that_agree`.
 - **Cost:** the bounds need one right clock among the hubs that are heard.
+- **Still open:** one fast *hub* clock has the same effect (`tests/known_issues/test_fast_clocks.py`). A suggested fix is to store
+  both bounds in each add, and to prune only what is certain to match.
