@@ -38,7 +38,8 @@ it has merged all that they store. A dead hub's cap stays in that calculation.
 
 A network's first caps follow the same rule. We considered trusting the cap of a hub's first start, but a hub that first starts
 in a partition would then prune what the others saved. The cost: a new network that fills up before all its hubs have once
-been connected needs `--allow-shrink`, and `status` says so.
+been connected needs `--allow-shrink`, and `status` says so. That remains open:
+`tests/known_issues/test_storage_caps.py`. The simulated operator passed the flag in that case for a while, which hid it.
 
 ## Who prunes
 

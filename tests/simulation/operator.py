@@ -105,22 +105,6 @@ class SimulatedOperator:
         )
         return True
 
-    def consent_to_first_caps(self):
-        """Follow the advice of `status` if the hubs filled up before all had agreed on a first limit.
-
-        Return whether any hub restarts.
-        """
-        world = self._world
-        statuses = [hub.node.retention.get_status() for hub in world.hubs if hub.node]
-        if not any(status.limit_bytes is None and status.unconsented_hubs for status in statuses):
-            return False
-        world.counts["R10: first caps need consent"] += 1
-        world.allow_shrink = True
-        self.restart_with_caps({hub.name: world.hub_options[hub.name].storage_cap for hub in world.hubs})
-        for name in sorted(world.hub_options.keys() - world.machines.keys()):
-            world.client_process.start_task(self._request_change(RemoveHub(name, is_dead=True)))
-        return True
-
     def list_leaving_names(self):
         return [name for name in sorted(self.drained_names) if self._list_observers(name, "leaving")]
 

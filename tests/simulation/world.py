@@ -141,7 +141,7 @@ class World:
         await self._wait_until(functools.partial(self._find_unlisted, set(self.oracle.saved_ids)), CONVERGENCE_SECONDS)
         await asyncio.gather(*workloads)
         await self._wait_until(find_stalled_changes, REPAIR_SECONDS)  # A pending removal may have taken effect.
-        if operator.consent_to_first_caps() or operator.restore_capacity():
+        if operator.restore_capacity():
             await self._wait_until(functools.partial(self._find_unlisted, set()), CONVERGENCE_SECONDS)
         if self.generator.random() < 0.5:
             await self._check_partial_connectivity()
