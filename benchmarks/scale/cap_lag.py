@@ -18,7 +18,7 @@ from benchmarks.scale.network import (
     wait_until,
 )
 from replayhub.deployment.local_network import LocalNode
-from replayhub.hub.capacity import EFFICIENT_PRUNE_SIZE, compute_limit
+from replayhub.hub.capacity import EFFICIENT_PRUNE_SIZE, TOLERANCE_FRACTION, compute_limit
 
 RETAINED_FRACTION = 0.998
 
@@ -41,7 +41,8 @@ def read_lag_histogram(hub: LocalNode) -> dict[float, float]:
 
 def run_scenario(scale: Scale, _duration_seconds: float) -> None:
     live_bytes = sum(len(history.get_content(number)) for number in range(scale.segment_count))
-    limit_bytes = RETAINED_FRACTION * live_bytes
+    threshold_bytes = RETAINED_FRACTION * live_bytes
+    limit_bytes = threshold_bytes / (1 + TOLERANCE_FRACTION)
     tolerance_bytes = (EFFICIENT_PRUNE_SIZE + 1) * live_bytes / scale.segment_count
     with create_network(scale) as network:
         hubs = network.list_nodes("hub")
@@ -54,9 +55,9 @@ def run_scenario(scale: Scale, _duration_seconds: float) -> None:
         with report_duration("first prune"):
             wait_until(lambda: get_status(hubs[0]).segment_bytes < live_bytes, "a prune", 0.5)
         with report_duration("remaining prunes"):
-            wait_until(lambda: get_status(hubs[0]).segment_bytes <= limit_bytes + tolerance_bytes, "the limit", 0.5)
+            wait_until(lambda: get_status(hubs[0]).segment_bytes <= threshold_bytes + tolerance_bytes, "the limit", 0.5)
         for hub in hubs:
-            require(get_status(hub).segment_bytes >= limit_bytes - tolerance_bytes, "no prune below the limit")
+            require(get_status(hub).segment_bytes >= threshold_bytes - tolerance_bytes, "no prune below the limit")
             counts = read_lag_histogram(hub)
             sample_count = max(counts.values())
             bound_seconds = min(bound for bound, count in counts.items() if count == sample_count)

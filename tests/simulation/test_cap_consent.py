@@ -8,13 +8,15 @@ import pytest
 
 from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import CapConsent, HubMember, Settings, StorageCap
+from replayhub.catalog.view import Totals
 from replayhub.errors import ConflictError
-from replayhub.hub.capacity import compute_limit, compute_prune_limit, create_limit_record
+from replayhub.hub.capacity import compute_excess, compute_limit, compute_prune_limit, create_limit_record
 from replayhub.hub.hub import Hub
 from replayhub.transport.messages.admin import ListSettings, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
 from tests.harness.caps import LARGE_CAP, SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs, save_at_site
-from tests.harness.scripted_world import list_segment_ids, run_script
+from tests.harness.scripted_world import ScriptedWorld, list_segment_ids, run_script
+from tests.simulation.world import run_simulation
 
 SEGMENT_COUNT = 60  # About 55 kB.
 
@@ -165,10 +167,41 @@ def test_replacement_of_a_dead_hub_neither_lowers_nor_raises_the_limit(hub_optio
     run_script(run_scenario, hub_count=4)
 
 
-def test_changes_wait_for_the_upgrade_of_hubs_that_ignore_consent(hub_options, monkeypatch):
+@pytest.fixture
+def old_names(monkeypatch):
+    """The names of the hubs that report their state as release 0.1.0 does."""
+
     def get_hub_state(hub, get_state=Hub.get_hub_state):
         return msgspec.structs.replace(get_state(hub), time=None) if hub.name in old_names else get_state(hub)
 
+    old_names = set()
+    monkeypatch.setattr(Hub, "get_hub_state", get_hub_state)
+    return old_names
+
+
+def test_member_change_waits_for_a_hub_that_was_offline_during_the_upgrade(hub_options, old_names):
+    async def run_scenario(world):
+        cap = StorageCap(name="hub-2", cap_bytes=100_000)
+        await world.hubs[2].process.start_task(
+            world.hubs[2].node.retention._author.publish_settings([cap], "hub-2", "")
+        )
+        await world.wait_until_settled()
+        world.hubs[2].crash()
+        old_names.clear()
+        await restart_hubs(world.hubs[:2], hub_options, LARGE_CAP)
+        with pytest.raises(ConflictError, match="Upgrade hub-2"):
+            await add_hub(world, "hub-3")
+
+        await restart_hubs(world.hubs[2:], hub_options, LARGE_CAP)
+        world.hubs[2].crash()
+        await restart_hubs(world.hubs[:2], hub_options, LARGE_CAP)
+        await add_hub(world, "hub-3")
+
+    old_names.update(["hub-0", "hub-1", "hub-2"])
+    run_script(run_scenario)
+
+
+def test_changes_wait_for_the_upgrade_of_hubs_that_ignore_consent(hub_options, old_names):
     async def run_scenario(world):
         def get_published_cap():
             return world.hubs[1].node.catalog.settings.get(StorageCap, "hub-0").cap_bytes
@@ -183,8 +216,6 @@ def test_changes_wait_for_the_upgrade_of_hubs_that_ignore_consent(hub_options, m
         old_names.clear()
         await world.wait_until(lambda: get_published_cap() == 400_000)
 
-    old_names = set()
-    monkeypatch.setattr(Hub, "get_hub_state", get_hub_state)
     run_script(run_scenario)
 
 
@@ -243,3 +274,49 @@ def test_outdated_cap_of_a_recovered_hub_does_not_lower_the_limit(hub_options):
         assert get_limit(world.hubs[0]) == 90_000
 
     run_script(run_scenario, hub_count=2)
+
+
+@pytest.mark.parametrize("hub_count", [3, 4, 6])
+def test_upgrade_keeps_what_the_first_release_tolerated_on_each_hub(hub_count):
+    cap_bytes, segment_bytes = 25 * 10**12, 40 * 10**6
+    replicas_per_hub = int(0.9 * cap_bytes * (1 - 1 / hub_count) / segment_bytes) + 256
+    live_count = hub_count * replicas_per_hub // 2
+    limit_bytes = compute_prune_limit(create_settings({f"hub-{index}": cap_bytes for index in range(hub_count)}))
+    assert compute_excess(Totals(live_count, live_count * segment_bytes), limit_bytes) == 0
+
+
+def test_consent_to_one_removal_does_not_cover_the_removal_of_its_replacement(hub_options):
+    async def run_scenario(world):
+        await world.wait_until(lambda: get_limit(world.hubs[0]) == 135_000)
+        await remove_dead_hub(world, world.hubs[3])
+        hub_options["hub-4"] = LARGE_CAP | {"storage_cap": 98_000}
+        (await add_hub(world, "hub-4")).start()
+        await asyncio.sleep(20)
+        await remove_dead_hub(world, world.machines["hub-4"])
+
+        for name, expected_bytes in ("hub-3", 134_100), ("hub-4", 90_000):
+            await world.create_channel(world.hubs[0]).call(RemoveHub(name, is_dead=True, allow_shrink=True))
+            await asyncio.sleep(10)
+            assert get_limit(world.hubs[0]) == expected_bytes
+
+    run_script(run_scenario, hub_count=4)
+
+
+def test_raised_cap_does_not_wait_for_an_added_hub_to_start(hub_options):
+    async def run_scenario(world):
+        await world.wait_until(lambda: get_limit(world.hubs[0]))
+        await add_hub(world, "hub-2")
+        await restart_hubs(world.hubs[:2], hub_options, LARGE_CAP | {"storage_cap": 200_000})
+        assert get_limit(world.hubs[0]) == 180_000
+
+    run_script(run_scenario, hub_count=2)
+
+
+def test_first_caps_with_consent_do_not_wait_for_every_hub_to_start():
+    async def run_scenario(world):
+        for hub in world.hubs[:2]:
+            hub.start()
+        await asyncio.sleep(30)
+        assert get_limit(world.hubs[0]) == 9000
+
+    run_simulation(0, run_scenario, ScriptedWorld, hub_count=3, storage_cap=10_000)

@@ -12,6 +12,7 @@ from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.base import Upload
 from tests.harness.caps import LARGE_CAP, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import list_segment_ids, run_script
+from tests.simulation.agent import yield_once
 
 
 def test_drain_that_keeps_the_limit_needs_no_consent():
@@ -94,6 +95,18 @@ def test_segments_that_exceed_the_transit_space_are_saved(sizes):
             world.oracle.payloads[segment.id] = b"".join(segment.buffers)
             await upload_until_saved(world, Upload(segment.id, segment.size, "producer"))
         assert world.oracle.pruned_ids
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+def test_invalid_upload_that_exceeds_the_transit_space_prunes_nothing():
+    async def run_scenario(world):
+        segment_ids = await world.save_segments(60)
+        channel = world.create_channel(world.hubs[0], "site-0")
+        with pytest.raises(StorageFullError):
+            await channel.put_segment(Upload("ab" * 32, 70_000, "producer"), yield_once(bytes(70_000)))
+        await asyncio.sleep(20)
+        assert list_segment_ids(world.hubs[0]) == set(segment_ids)
 
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
 

@@ -12,6 +12,7 @@ from replayhub.hub.author import RecordAuthor
 from replayhub.hub.usage_index import UsageIndex
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
+from replayhub.node.placement import get_cap_bytes
 from replayhub.transport.messages.retention import CapsConfirmation, ConfirmCurrentCaps
 from replayhub.transport.service import Principal
 
@@ -25,11 +26,10 @@ def plan_member_change(node: Node, member: HubMember) -> list[Setting]:
     if not node.catalog.settings.get_all(StorageCap):
         return []
     if not member.allow_shrink:
-        remaining = [link for link in node.links if link.name != member.name]
-        if names := [link.name for link in remaining if _ignores_consent(link)]:
+        if names := [name for name in _list_legacy_hubs(node) if name != member.name]:
             raise ConflictError(
                 f"Release 0.1.0 may prune under its storage_cap when the members change. Upgrade {', '.join(names)} "
-                "first, or pass --allow-shrink."
+                "first, and start any that is offline, or pass --allow-shrink."
             )
         if member.state == "leaving":
             capacity.check_no_shrink(node.catalog, member.name, 0)
@@ -43,6 +43,21 @@ def _ignores_consent(link: HubLink) -> bool:
     return link.state is not None and link.state.time is None
 
 
+def _read_upgraded_names(node: Node) -> set[str]:
+    return node.database.get_value("upgraded_hubs", set[str]) or set()
+
+
+def _list_legacy_hubs(node: Node) -> list[str]:
+    """Return the peers that run release 0.1.0, and those of an unknown release with a published cap to prune by."""
+    upgraded_names = _read_upgraded_names(node)
+    return [
+        link.name
+        for link in node.links
+        if _ignores_consent(link)
+        or (link.state is None and link.name not in upgraded_names and get_cap_bytes(node.catalog.settings, link.name))
+    ]
+
+
 def _plan_limit_protection(node: Node, hub_name: str) -> list[Setting]:
     """R10: these records precede a change to `hub_name` in one stream, so no hub sees the change without them."""
     return [*_plan_limit_update(node), CapConsent(name=hub_name, cap_bytes=None)]
@@ -53,14 +68,28 @@ def _plan_limit_update(node: Node) -> list[Setting]:
     settings = node.catalog.settings
     caps, records = capacity.get_current_caps(settings), capacity.list_limit_records(settings)
     if capacity.compute_limit(caps) < capacity.compute_prune_limit(settings):
-        return [] if settings.get_all(RetentionLimit) else [_create_limit_record(node, records[0].caps)]
+        # R10: the limit stays, but a cap that has risen since is recorded, so that its reduction needs consent too.
+        return [
+            msgspec.structs.replace(record, name=_create_record_name(node), caps=highest, replaced_names=(record.name,))
+            for record in records
+            if (highest := _merge_highest_caps(record, caps)) != record.caps or not settings.get_all(RetentionLimit)
+        ]
     is_recorded = settings.get_all(RetentionLimit) and all(record.caps == caps for record in records)
     return [] if is_recorded else [_create_limit_record(node, caps)]
 
 
+def _merge_highest_caps(record: RetentionLimit, caps: capacity.Caps) -> dict[str, int | None]:
+    bounds = {name: capacity.get_bound(cap) for name, cap in record.caps.items()}
+    return record.caps | {name: cap for name, cap in caps.items() if capacity.get_bound(cap) > bounds.get(name, 0)}
+
+
+def _create_record_name(node: Node) -> str:
+    return f"{node.environment.create_nonce():016x}"
+
+
 def _create_limit_record(node: Node, caps: dict[str, int | None]) -> RetentionLimit:
     replaced_names = tuple(record.name for record in capacity.list_limit_records(node.catalog.settings))
-    return capacity.create_limit_record(f"{node.environment.create_nonce():016x}", caps, replaced_names)
+    return capacity.create_limit_record(_create_record_name(node), caps, replaced_names)
 
 
 class CapPublisher:
@@ -72,7 +101,7 @@ class CapPublisher:
         self._index = index
         self._cap = cap
         self._intact_generation = None if node.disk.is_recovering else node.disk.generation
-        self._upgraded_names = node.database.get_value("upgraded_hubs", set[str]) or set()
+        self._upgraded_names = _read_upgraded_names(node)
         self._awaited_names: list[str] = []
 
     def is_published(self) -> bool:
@@ -96,7 +125,7 @@ class CapPublisher:
             self._upgraded_names = upgraded_names
         if self.is_published():
             return
-        names = [link.name for link in links if link.name not in upgraded_names or _ignores_consent(link)]
+        names = _list_legacy_hubs(self._node)
         if not names:
             cap = msgspec.structs.replace(self._cap, is_restored=self._node.disk.generation != self._intact_generation)
             changes = [*_plan_limit_protection(self._node, cap.name), cap]

@@ -14,6 +14,7 @@ from replayhub.node.placement import COPY_COUNT, get_cap_bytes
 from replayhub.units import format_size
 
 TRANSIT_FRACTION = 0.1
+TOLERANCE_FRACTION = TRANSIT_FRACTION / 4
 LARGE_SEGMENT_FRACTION = 0.75 * TRANSIT_FRACTION  # Of a cap: the transit space that the prune tolerance leaves.
 EFFICIENT_PRUNE_SIZE = 256  # A record of this many IDs spans several database pages, so little of them is wasted.
 
@@ -38,9 +39,9 @@ def compute_limit(caps: Caps) -> float:
 
 
 def compute_excess(totals: Totals, limit_bytes: float) -> int:
-    """Return the bytes to prune: those above `limit_bytes`, once they are worth a prune record."""
-    average_bytes = totals.live_bytes / max(1, totals.live_count)
-    tolerance_bytes = min(EFFICIENT_PRUNE_SIZE * average_bytes, limit_bytes * TRANSIT_FRACTION / 4)
+    """Return the bytes to prune: those above `limit_bytes`, once they exceed its tolerance."""
+    # R10: no hub of an earlier release tolerated a larger fraction of its own limit, so an upgrade finds no excess.
+    tolerance_bytes = limit_bytes * TOLERANCE_FRACTION
     return math.ceil(totals.live_bytes - limit_bytes) if totals.live_bytes > limit_bytes + tolerance_bytes else 0
 
 

@@ -1,13 +1,15 @@
 """The two-hub upload (P1, R4)."""
 
 import contextlib
+import functools
 from collections.abc import AsyncIterable, AsyncIterator
 
 import msgspec
 
 from replayhub.concurrency import gather_all, get_time
-from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.errors import InvalidSegmentError, StorageFullError, UnavailableError
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.capacity import LARGE_SEGMENT_FRACTION
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.names import REPAIR_AGENT
@@ -15,6 +17,7 @@ from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
 from replayhub.node.progress import ThroughputMonitor
+from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
@@ -39,18 +42,27 @@ class UploadReceiver:
         known = self._node.catalog.look_up([self._refusal[0].id])
         return 0 if known.adds or known.prunes else self._refusal[0].size
 
-    def _record_refusal(self, upload: Upload) -> None:
+    async def _record_refusal(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> None:
+        """Record `upload` if it exceeds the transit space of the cap, so that it fits only after a prune."""
         spare_bytes = self._replicas.get_bytes_under_cap()
-        if spare_bytes is not None and upload.size >= self.get_refused_bytes():
-            fits_empty_hub = upload.size <= spare_bytes + self._replicas.index.get_stored_bytes()
-            if fits_empty_hub and upload.size > spare_bytes:
-                self._refusal = upload, get_time()
+        if spare_bytes is None or upload.size < self.get_refused_bytes():
+            return
+        usable_bytes = spare_bytes + self._replicas.index.get_stored_bytes()
+        if not max(spare_bytes, LARGE_SEGMENT_FRACTION * usable_bytes) < upload.size <= usable_bytes:
+            return
+        # R10: the record causes a prune, so it needs a segment that can be saved. Its bytes are hashed, and not stored.
+        verifier = SegmentVerifier(upload.id, upload.size)
+        async for chunk in chunks:
+            await self._node.environment.run_blocking(functools.partial(verifier.update, memoryview(chunk)))
+        verifier.finish()
+        if upload.size >= self.get_refused_bytes():
+            self._refusal = upload, get_time()
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
         if upload.agent == REPAIR_AGENT:
             upload = self._attribute_repair(upload)
-        async with self._create_incoming(upload) as incoming:
+        async with self._create_incoming(upload, chunks) as incoming:
             if not self._list_peers(upload):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
             local_write = self._replicas.store_replica(incoming, upload, chunks)
@@ -67,20 +79,23 @@ class UploadReceiver:
         return msgspec.structs.replace(upload, site=add.site, agent=add.agent)
 
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
-        async with self._create_incoming(upload) as incoming:
+        async with self._create_incoming(upload, chunks) as incoming:
             await self._replicas.store_replica(incoming, upload, chunks)
         # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
         return UploadResult("stored")
 
     @contextlib.asynccontextmanager
-    async def _create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
-        try:
-            async with self._replicas.create_incoming(upload) as incoming:
-                with self._moves.prioritize_upload():
-                    yield incoming
-        except StorageFullError:
-            self._record_refusal(upload)
-            raise
+    async def _create_incoming(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> AsyncIterator[IncomingSegment]:
+        """Reserve space for `upload`. Only a refusal reads `chunks`."""
+        async with contextlib.AsyncExitStack() as stack:
+            try:
+                incoming = await stack.enter_async_context(self._replicas.create_incoming(upload))
+            except StorageFullError:
+                with contextlib.suppress(InvalidSegmentError):
+                    await self._record_refusal(upload, chunks)
+                raise
+            with self._moves.prioritize_upload():
+                yield incoming
 
     async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
         second_copy = msgspec.structs.replace(upload, is_replica=True)
