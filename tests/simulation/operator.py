@@ -18,6 +18,7 @@ class SimulatedOperator:
     def __init__(self, world):
         self.joining_names = set()
         self.drained_names = set()  # Every hub whose drain was requested, whatever the outcome.
+        self._dead_removals = []
         self._world = world
         self._generator = world.generator
         self._oracle = world.oracle
@@ -87,10 +88,15 @@ class SimulatedOperator:
         self._world.record_fault("dead hub removed", hub.name)
         is_forced = self._generator.random() < 0.7  # Otherwise hubs refuse while another member is offline.
         request = RemoveHub(hub.name, is_dead=True, abandon_last_copies=is_forced)
+        self._dead_removals.append(request)
         while refusal := await self._request_change(request):
             # Only the dead hub could end these two refusals.
-            is_awaited = any(other.node and other.node.disk.is_recovering for other in self._world.hubs)
-            request.abandon_last_copies |= is_awaited or "removed without a check" in refusal
+            recovering = [other.node for other in self._world.hubs if other.node and other.node.disk.is_recovering]
+            request.abandon_last_copies |= any(hub.name in node.readiness.list_awaited_hubs() for node in recovering)
+            if "removed without a check" in refusal:
+                was_forced = any(item.abandon_last_copies and item is not request for item in self._dead_removals)
+                self._oracle.require(was_forced, f"R13: no other removal was forced, but {refusal}")
+                request.abandon_last_copies = True
             await asyncio.sleep(RETRY_SECONDS)
 
     def restore_capacity(self):
