@@ -20,6 +20,7 @@ class CapOracle:
         # A hub that is cut off may act on any earlier configuration, so these hold each hub's lowest cap.
         self._configured_caps = defaultdict(lambda: math.inf)
         self._consented_caps = defaultdict(lambda: math.inf)
+        self._adoptable_caps = defaultdict(lambda: math.inf)  # Without the dead removals that lack consent.
         self._lowest_live_bytes = math.inf  # Since the first reduction without consent.
         self._victim_ids = set()  # Of every cap prune so far, whichever hubs have heard of it.
 
@@ -27,11 +28,13 @@ class CapOracle:
     def has_unconsented_change(self):
         return self._configured_caps != self._consented_caps
 
-    def observe_cap(self, hub_name, cap_bytes, *, has_consent):
+    def observe_cap(self, hub_name, cap_bytes, *, has_consent, is_dead=False):
         """Record a hub's `cap_bytes`: None for no cap, and 0 for a hub that is removed or has yet to start."""
         cap_bytes = math.inf if cap_bytes is None else cap_bytes
         if has_consent or hub_name not in self._configured_caps:
             self._consented_caps[hub_name] = min(self._consented_caps[hub_name], cap_bytes)
+        if has_consent or not is_dead:
+            self._adoptable_caps[hub_name] = min(self._adoptable_caps[hub_name], cap_bytes)
         self._configured_caps[hub_name] = min(self._configured_caps[hub_name], cap_bytes)
 
     def observe_live_ids(self, common_ids, all_ids):
@@ -52,6 +55,7 @@ class CapOracle:
         if retainable_bytes <= (limit_bytes := max(map(compute_limit, [self._configured_caps, published_caps]))):
             return f"although {retainable_bytes} bytes fit the limit of {limit_bytes:.0f}"
         consented_bytes = min(compute_limit(self._consented_caps), self._lowest_live_bytes / PRUNE_THRESHOLD_FACTOR)
+        consented_bytes = max(consented_bytes, compute_limit(self._adoptable_caps))
         if retainable_bytes <= consented_bytes:
             return f"to less than {consented_bytes:.0f} bytes without consent"
         return None

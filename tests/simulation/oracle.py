@@ -43,6 +43,7 @@ class Oracle:
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.has_unrepaired_loss = False
         self._world = world
+        self.refused_ids = defaultdict(set)  # By node: the valid uploads that it has refused for lack of space.
         self._caps = CapOracle(self.payloads)
         self._bodies = {}
         self._prune_dots = defaultdict(set)
@@ -127,8 +128,8 @@ class Oracle:
         self.require(self._shown_ids[node.name] <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")
         self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
 
-    def _observe_cap(self, hub_name, cap_bytes, *, has_consent):
-        self._caps.observe_cap(hub_name, cap_bytes, has_consent=has_consent)
+    def _observe_cap(self, hub_name, cap_bytes, *, has_consent, is_dead=False):
+        self._caps.observe_cap(hub_name, cap_bytes, has_consent=has_consent, is_dead=is_dead)
         self._observe_live_ids()
 
     def _observe_live_ids(self):
@@ -145,7 +146,7 @@ class Oracle:
         for name, cap in settings.get_all(StorageCap).items():
             if name in caps and cap.cap_bytes is not None:
                 caps[name] = cap.cap_bytes
-        unsaved_ids = self.payloads.keys() - live_ids - pruned_ids
+        unsaved_ids = self.refused_ids[node.name] - live_ids - pruned_ids
         waiting_bytes = self._caps.get_waiting_bytes(unsaved_ids, node.options.storage_cap)
         violation = self._caps.find_violation(prune.ids, live_ids, caps, waiting_bytes)
         self.require(not violation, f"R10: {node.name} prunes {violation}")
@@ -157,7 +158,8 @@ class Oracle:
 
     def observe_message(self, message):
         if isinstance(message, AddHub | RemoveHub):
-            self._observe_cap(message.name, 0, has_consent=message.allow_shrink)
+            is_dead = isinstance(message, RemoveHub) and message.is_dead
+            self._observe_cap(message.name, 0, has_consent=message.allow_shrink, is_dead=is_dead)
         for run in message.runs if isinstance(message, Sync | SyncResponse) else []:
             for sequence, body in enumerate(run.bodies, run.first_sequence):
                 self._observe_record((run.stream, sequence), body)

@@ -33,6 +33,12 @@ def set_caps(hub_options, *caps):
     hub_options.update({f"hub-{index}": LARGE_CAP | {"storage_cap": cap} for index, cap in enumerate(caps)})
 
 
+def create_sized_upload(world, index, size):
+    segment = encode_segment({"rows": np.full(size, index, np.uint8)}, "liver")
+    world.oracle.payloads[segment.id] = b"".join(segment.buffers)
+    return Upload(segment.id, segment.size, "producer")
+
+
 async def upload_until_saved(world, upload):
     async with asyncio.timeout(30):
         while True:
@@ -91,10 +97,18 @@ def test_repair_does_not_take_a_hub_above_its_cap(hub_options):
 def test_segments_that_exceed_the_transit_space_are_saved(sizes):
     async def run_scenario(world):
         for index, size in enumerate(sizes):
-            segment = encode_segment({"rows": np.full(size, index, np.uint8)}, "liver")
-            world.oracle.payloads[segment.id] = b"".join(segment.buffers)
-            await upload_until_saved(world, Upload(segment.id, segment.size, "producer"))
+            await upload_until_saved(world, create_sized_upload(world, index, size))
         assert world.oracle.pruned_ids
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+def test_upload_above_the_limit_does_not_block_a_smaller_one():
+    async def run_scenario(world):
+        await upload_until_saved(world, create_sized_upload(world, 0, 80_000))
+        with pytest.raises(TimeoutError):
+            await upload_until_saved(world, create_sized_upload(world, 1, 95_000))
+        await upload_until_saved(world, create_sized_upload(world, 2, 30_000))
 
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
 

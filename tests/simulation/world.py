@@ -6,6 +6,7 @@ import contextvars
 import functools
 import itertools
 import logging
+import math
 import random
 import tempfile
 from collections import Counter
@@ -20,6 +21,7 @@ from replayhub.hub.hub import Hub, HubOptions
 from replayhub.site.site import Site, SiteOptions
 from replayhub.transport.tokens import hash_token
 from tests.simulation.agent import AGENT_TOKEN, SimulatedAgent
+from tests.simulation.cap_oracle import PRUNE_THRESHOLD_FACTOR
 from tests.simulation.faults import STORAGE_CAP_BYTES, FaultInjector
 from tests.simulation.loop import Process, SimulatedLoop
 from tests.simulation.machine import Machine
@@ -165,9 +167,19 @@ class World:
         def list_peers(machine):
             return [hub for hub in self.hubs if hub is not machine and (machine.name, hub.name) not in cut_pairs]
 
+        def is_full(hub, size):
+            stored_bytes = sum(len(inode.data) for inode in hub.disk.durable.names.values())
+            return size and stored_bytes + size > (self.hub_options[hub.name].storage_cap or math.inf)
+
+        def must_prune(hub):
+            limit_bytes = hub.node.retention.get_status().limit_bytes or math.inf
+            has_majority = len(list_peers(hub)) >= len(self.hubs) // 2
+            return has_majority and hub.node.catalog.get_totals().live_bytes > PRUNE_THRESHOLD_FACTOR * limit_bytes
+
         def can_save(agent, size):
             """No outage causes a prune, so a site waits for the heal if it reaches no pair of hubs with space."""
-            full = [hub for hub in self.hubs if hub.node and hub.node.replicas.get_bytes_under_cap() in range(size)]
+            is_prune_due = any(must_prune(hub) for hub in self.hubs if hub.node)
+            full = [hub for hub in self.hubs if is_full(hub, size) and not is_prune_due]
             return any(
                 peer not in full for hub in list_peers(agent.site) if hub not in full for peer in list_peers(hub)
             )
@@ -217,12 +229,16 @@ class World:
         for segment_id, agent in publishers.items():
             self.client_process.start_task(agent.publish_until_queued(segment_id))
 
-        def find_unsaved():
+        def find_unsaved(*, needs_space):
             for segment_id in sorted(publishers.keys() - self.oracle.saved_ids - self.oracle.pruned_ids):
-                if can_save(publishers[segment_id], len(self.oracle.payloads[segment_id])):
+                if can_save(publishers[segment_id], len(self.oracle.payloads[segment_id]) if needs_space else 0):
                     yield f"Liveness: {segment_id} of {publishers[segment_id].name} is not saved"
 
-        await self._wait_until(find_unsaved, REPAIR_SECONDS)
+        try:
+            await self._wait_until(functools.partial(find_unsaved, needs_space=False), REPAIR_SECONDS)
+        except ViolationError:
+            if any(find_unsaved(needs_space=True)):  # A lack of space is an excuse only if it lasts until the timeout.
+                raise
 
     async def _wait_until_idle(self):
         """Wait until no node has written a segment file for `IDLE_SECONDS`. No client may be active."""

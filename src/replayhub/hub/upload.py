@@ -9,7 +9,7 @@ import msgspec
 from replayhub.concurrency import gather_all, get_time
 from replayhub.errors import InvalidSegmentError, StorageFullError, UnavailableError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.capacity import LARGE_SEGMENT_FRACTION
+from replayhub.hub.capacity import LARGE_SEGMENT_FRACTION, compute_prune_limit
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.names import REPAIR_AGENT
@@ -48,7 +48,8 @@ class UploadReceiver:
         if spare_bytes is None or upload.size < self.get_refused_bytes():
             return
         usable_bytes = spare_bytes + self._replicas.index.get_stored_bytes()
-        if not max(spare_bytes, LARGE_SEGMENT_FRACTION * usable_bytes) < upload.size <= usable_bytes:
+        max_bytes = min(usable_bytes, compute_prune_limit(self._node.catalog.settings))  # No prune makes more space.
+        if not max(spare_bytes, LARGE_SEGMENT_FRACTION * usable_bytes) < upload.size <= max_bytes:
             return
         # R10: the record causes a prune, so it needs a segment that can be saved. Its bytes are hashed, and not stored.
         verifier = SegmentVerifier(upload.id, upload.size)
