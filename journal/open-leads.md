@@ -5,8 +5,7 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
 ## Hubs and the operator's commands
 
-- `prune --site` once exited with 0 while two slow hubs kept an unlisted upload. `check_unlisted_replicas` omits hubs that answer late.
-- That check does not run for `--task` or `--agent` without `--site`.
+- `prune` does not check for unlisted uploads if it has `--task` or `--agent` without `--site`.
 - `hub import` does not report a revocation, suspension or schema that only the removed hubs stored.
 - Intact files that an earlier release quarantined after a read error are neither hashed again nor imported.
 - An unreadable directory of replicas should make a hub refuse its peers' segments with that prefix too.
@@ -19,6 +18,12 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - An I/O error inside SQLite during the catalog's migration logged a traceback at `91a5c58`.
 - No metric or alert covers a lost or unreadable outbox file.
 - `ReplayhubSiteSilent` probably fires for a suspended site.
+
+## Storage caps
+
+- A dead removal that `91a5c58` recorded lacks `is_dead`, so the limit may fall after the upgrade, as in [RT4](bugs/rt4-dead-removal-lowers-limit.md).
+- If caps are lowered after a dead hub got a smaller replacement, `find_adoptable_caps` counts both hubs.
+- During an upgrade of five or six hubs, two that run `91a5c58` and an upgraded majority may both prune the excess.
 
 ## Sites and clients
 

@@ -10,7 +10,7 @@ from tests.network.test_removal_safety import import_directory
 from tests.simulation.test_disk_errors import raise_disk_error
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Import: a prune does not record its selectors")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="RH3: a prune does not record its selectors")
 def test_import_omits_segments_that_a_prune_without_a_suspension_selected(abandoned):  # noqa: F811
     network, hub, _ = abandoned
     upload_segment(network.create_site_channel(network.sites[0], network.hubs[0]), create_segment())
@@ -20,7 +20,7 @@ def test_import_omits_segments_that_a_prune_without_a_suspension_selected(abando
         pytest.fail("The import listed a segment of the recalled site.")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Read-only cache: a site reports no failed delete")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="RH5: a site reports no failed delete")
 def test_site_reports_a_pruned_file_that_it_cannot_delete(world, monkeypatch):
     (segment_id,), volume = world.add_segments(1), world.site.node.cache.files.volume
     pull_segments(world.open_agent(), 1)

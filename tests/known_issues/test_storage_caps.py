@@ -9,7 +9,9 @@ from tests.simulation.operator import SimulatedOperator
 from tests.simulation.world import run_simulation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="First caps that the segments exceed need --allow-shrink")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K4: first caps that the segments exceed need --allow-shrink"
+)
 def test_new_network_that_fills_before_all_hubs_have_connected_keeps_saving():
     async def run_scenario(world):
         world.allow_shrink = False
