@@ -73,9 +73,9 @@ def test_saved_segment_stays_saved(stopped_hub_count):
             hub.crash()
         await asyncio.sleep(60)
         await world.publish_segment(world.create_upload(0))
-        return await channel.call(GetReceipts(segment_ids))
+        return await channel.call(GetReceipts(segment_ids)), await channel.call(Flush("producer"))
 
-    assert run_script(script, hub_count=2) == ["saved"]
+    assert run_script(script, hub_count=2) == (["saved"], 0)
 
 
 @pytest.mark.xfail(
