@@ -19,12 +19,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - No metric or alert covers a lost or unreadable outbox file.
 - `ReplayhubSiteSilent` probably fires for a suspended site.
 
-## Storage caps
-
-- A dead removal that `91a5c58` recorded lacks `is_dead`, so the limit may fall after the upgrade, as in [RT4](bugs/rt4-dead-removal-lowers-limit.md).
-- If caps are lowered after a dead hub got a smaller replacement, `find_adoptable_caps` counts both hubs.
-- During an upgrade of five or six hubs, two that run `91a5c58` and an upgraded majority may both prune the excess.
-
 ## Sites and clients
 
 - An upgrade writes no `segments/discards` files for the discards that are already in the database.
