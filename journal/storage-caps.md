@@ -60,6 +60,9 @@ The limit assumes that replicas can fill every cap. Weighted placement does not:
 segments belong on the two small hubs. Other weights would fix that case, but move data at the upgrade, and help neither small
 samples nor a hub above its cap. So a full hub moves some replicas to hubs with space, and takes no moves until prunes have freed more.
 
+Counting a refused upload towards the limit made space for any segment, but [lost data](bugs/rt14-large-segments.md). Now a
+refusal only suspends the tolerance.
+
 ## Order
 
 Committed segments first across all sites would let one site's flood remove every other site's history, which new

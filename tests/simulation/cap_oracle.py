@@ -5,7 +5,6 @@ from collections import defaultdict
 
 USABLE_FRACTION = 0.9
 PRUNE_THRESHOLD_FACTOR = 1.025  # Segments within this multiple of a limit fit it.
-TRANSIT_FRACTION = 0.075  # Of a cap. A larger segment may not fit before the prune that it causes.
 
 
 def compute_limit(caps):
@@ -43,15 +42,10 @@ class CapOracle:
         if self._count_bytes(all_ids) <= compute_limit(self._configured_caps):
             self._consented_caps = self._configured_caps.copy()
 
-    def get_waiting_bytes(self, unsaved_ids, cap_bytes):
-        """Return the size of the largest of `unsaved_ids` that exceeds the transit space of `cap_bytes`, or 0."""
-        sizes = (len(self._payloads[segment_id]) for segment_id in unsaved_ids)
-        return max((size for size in sizes if cap_bytes and size > TRANSIT_FRACTION * cap_bytes), default=0)
-
-    def find_violation(self, victim_ids, live_ids, published_caps, waiting_bytes):
+    def find_violation(self, victim_ids, live_ids, published_caps):
         """Return why a hub that has applied `live_ids` and `published_caps` may not prune `victim_ids`, or None."""
         largest_bytes = max(len(self._payloads[segment_id]) for segment_id in victim_ids)
-        retainable_bytes = self._count_bytes(live_ids - set(victim_ids)) + largest_bytes + waiting_bytes
+        retainable_bytes = self._count_bytes(live_ids - set(victim_ids)) + largest_bytes
         if retainable_bytes <= (limit_bytes := max(map(compute_limit, [self._configured_caps, published_caps]))):
             return f"although {retainable_bytes} bytes fit the limit of {limit_bytes:.0f}"
         consented_bytes = min(compute_limit(self._consented_caps), self._lowest_live_bytes / PRUNE_THRESHOLD_FACTOR)
@@ -60,14 +54,14 @@ class CapOracle:
             return f"to less than {consented_bytes:.0f} bytes without consent"
         return None
 
-    def find_double_prune(self, victim_ids, unpruned_ids, published_caps, waiting_bytes):
+    def find_double_prune(self, victim_ids, unpruned_ids, published_caps):
         """Record a prune, and return why its victims and those of concurrent prunes together are too many, or None.
 
         `unpruned_ids` are the segments that any hub has listed, except those that the pruning hub knows to be pruned.
         """
         new_ids, remaining_ids = set(victim_ids) - self._victim_ids, unpruned_ids - self._victim_ids
         self._victim_ids |= new_ids
-        return self.find_violation(new_ids, remaining_ids, published_caps, waiting_bytes) if new_ids else None
+        return self.find_violation(new_ids, remaining_ids, published_caps) if new_ids else None
 
     def _count_bytes(self, segment_ids):
         return sum(len(self._payloads[segment_id]) for segment_id in segment_ids)

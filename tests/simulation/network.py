@@ -6,7 +6,7 @@ import contextlib
 import msgspec
 
 from replayhub.catalog.database import DatabaseDamagedError
-from replayhub.errors import ReplayHubError, StorageFullError, UnreachableError
+from replayhub.errors import ReplayHubError, UnreachableError
 from replayhub.transport.messages.base import ErrorResponse, get_response_type
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
 
@@ -73,12 +73,7 @@ class SimulatedChannel:
         data = b"".join([chunk async for chunk in chunks])
 
         async def handle_put(node, principal):
-            try:
-                result = await node.put_segment(principal, upload, self._world.network.stream_bytes(data))
-            except StorageFullError:
-                if data == self._world.oracle.payloads.get(upload.id):
-                    self._world.oracle.refused_ids[node.name].add(upload.id)
-                raise
+            result = await node.put_segment(principal, upload, self._world.network.stream_bytes(data))
             if result.status == "saved":
                 self._world.oracle.observe_saved(upload.id)
             return result

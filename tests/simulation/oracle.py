@@ -43,7 +43,6 @@ class Oracle:
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.has_unrepaired_loss = False
         self._world = world
-        self.refused_ids = defaultdict(set)  # By node: the valid uploads that it has refused for lack of space.
         self._caps = CapOracle(self.payloads)
         self._bodies = {}
         self._prune_dots = defaultdict(set)
@@ -146,12 +145,10 @@ class Oracle:
         for name, cap in settings.get_all(StorageCap).items():
             if name in caps and cap.cap_bytes is not None:
                 caps[name] = cap.cap_bytes
-        unsaved_ids = self.refused_ids[node.name] - live_ids - pruned_ids
-        waiting_bytes = self._caps.get_waiting_bytes(unsaved_ids, node.options.storage_cap)
-        violation = self._caps.find_violation(prune.ids, live_ids, caps, waiting_bytes)
+        violation = self._caps.find_violation(prune.ids, live_ids, caps)
         self.require(not violation, f"R10: {node.name} prunes {violation}")
         unpruned_ids = list_covered_ids(self._add_dots, self._effective_heads) - pruned_ids | live_ids
-        violation = self._caps.find_double_prune(prune.ids, unpruned_ids, caps, waiting_bytes)
+        violation = self._caps.find_double_prune(prune.ids, unpruned_ids, caps)
         self.require(not violation, f"R10: {node.name} prunes an excess a second time, {violation}")
         self.require(live_ids.issuperset(prune.ids), f"R10: {node.name} prunes a segment that it does not list")
         self.require(Kind.PRUNE not in map(get_kind, node.catalog.pending_heads), "R10: two prunes are outstanding")

@@ -320,3 +320,36 @@ def test_first_caps_with_consent_do_not_wait_for_every_hub_to_start():
         assert get_limit(world.hubs[0]) == 9000
 
     run_simulation(0, run_scenario, ScriptedWorld, hub_count=3, storage_cap=10_000)
+
+
+def test_dead_removal_of_the_previous_release_keeps_the_limit():
+    async def run_scenario(world):
+        hub, dead_hub = world.hubs[0], world.hubs[3]
+        await world.wait_until(lambda: get_limit(hub) == 135_000)
+        world.destroy_machine(dead_hub)
+        member = hub.node.catalog.settings.get(HubMember, dead_hub.name)
+        released_records = [
+            CapConsent(name=member.name, cap_bytes=100_000),
+            msgspec.structs.replace(member, state="removed", successors=("hub-0", "hub-1", "hub-2")),
+        ]
+        await hub.process.start_task(hub.node.retention._author.publish_settings(released_records, "operator", ""))
+        await asyncio.sleep(30)
+        assert get_limit(hub) == 135_000
+
+    run_script(run_scenario, hub_count=4, storage_cap=100_000)
+
+
+def test_full_network_keeps_saving_if_a_hub_stopped_before_another_first_started():
+    async def run_scenario(world):
+        for machine in world.hubs[0], world.hubs[2], world.sites[0]:
+            machine.start()
+        await asyncio.sleep(30)
+        world.hubs[2].crash()
+        world.hubs[1].start()
+        await asyncio.sleep(30)
+        for index in range(14):
+            await world.publish_segment(world.create_upload(index))
+        await asyncio.sleep(60)
+        assert len(world.oracle.saved_ids) == 14
+
+    run_simulation(0, run_scenario, ScriptedWorld, hub_count=3, storage_cap=10_000)

@@ -82,7 +82,7 @@ def test_sides_of_a_partition_that_prefer_different_victims_prune_the_excess_onc
             return await append(stream, records)
 
         for hub in world.hubs:
-            hub.node.retention._compute_excess = lambda *_arguments: 0
+            hub.node.retention._compute_excess = lambda *_arguments, **_options: 0
         await save_task(world, "brain", 10)
         await save_task(world, "liver", 35)
         for hub in minority:

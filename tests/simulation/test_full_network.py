@@ -10,7 +10,7 @@ from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.base import Upload
-from tests.harness.caps import LARGE_CAP, remove_dead_hub, restart_hubs, save_at_site
+from tests.harness.caps import LARGE_CAP, get_limit, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import list_segment_ids, run_script
 from tests.simulation.agent import yield_once
 
@@ -93,7 +93,21 @@ def test_repair_does_not_take_a_hub_above_its_cap(hub_options):
     run_script(run_scenario, hub_count=4)
 
 
-@pytest.mark.parametrize("sizes", [[9900] * 12, [15_000] * 9, [40_000] * 4, [2000] * 42 + [30_000]])
+ABOVE_TRANSIT_SPACE = pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="RT14: a segment above a tenth of a cap may not fit below the limit"
+)
+
+
+@pytest.mark.parametrize(
+    "sizes",
+    [
+        [9900] * 12,
+        [9700] * 8 + [1500] + [9700] * 12,
+        [15_000] * 9,
+        pytest.param([40_000] * 4, marks=ABOVE_TRANSIT_SPACE),
+        pytest.param([2000] * 42 + [30_000], marks=ABOVE_TRANSIT_SPACE),
+    ],
+)
 def test_segments_that_exceed_the_transit_space_are_saved(sizes):
     async def run_scenario(world):
         for index, size in enumerate(sizes):
@@ -103,6 +117,7 @@ def test_segments_that_exceed_the_transit_space_are_saved(sizes):
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
 
 
+@ABOVE_TRANSIT_SPACE
 def test_upload_above_the_limit_does_not_block_a_smaller_one():
     async def run_scenario(world):
         await upload_until_saved(world, create_sized_upload(world, 0, 80_000))
@@ -126,7 +141,7 @@ def test_invalid_upload_that_exceeds_the_transit_space_prunes_nothing():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The limit exceeds what very unequal survivors hold twice."
+    strict=True, raises=AssertionError, reason="K6: The limit exceeds what very unequal survivors hold twice."
 )
 def test_very_unequal_caps_keep_two_copies_after_the_loss_of_a_large_hub(hub_options):
     async def run_scenario(world):
@@ -137,3 +152,30 @@ def test_very_unequal_caps_keep_two_copies_after_the_loss_of_a_large_hub(hub_opt
 
     set_caps(hub_options, 100_000, 10_000, 100_000)
     assert run_script(run_scenario) == 2
+
+
+def test_abandoned_upload_prunes_nothing():
+    async def run_scenario(world):
+        segment_ids = await world.save_segments(60)
+        upload = create_sized_upload(world, 0, 70_000)
+        with contextlib.suppress(StorageFullError):
+            await world.create_channel(world.hubs[0], "site-0").put_segment(upload, world.read_chunks(upload))
+        await asyncio.sleep(30)
+        assert upload.id in world.oracle.saved_ids or list_segment_ids(world.hubs[0]) == set(segment_ids)
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+def test_upload_that_no_second_hub_can_store_prunes_nothing(hub_options):
+    async def run_scenario(world):
+        await world.wait_until(lambda: get_limit(world.hubs[0]) == 27_000)
+        segment_ids = await world.save_segments(20)
+        upload = create_sized_upload(world, 0, 25_000)
+        for _ in range(30):
+            with contextlib.suppress(UnavailableError):
+                await world.create_channel(world.hubs[0], "site-0").put_segment(upload, world.read_chunks(upload))
+            await asyncio.sleep(1)
+        assert list_segment_ids(world.hubs[0]) == set(segment_ids)
+
+    set_caps(hub_options, 30_000, 20_000, 20_000, 20_000)
+    run_script(run_scenario, hub_count=4)

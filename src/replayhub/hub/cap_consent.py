@@ -47,9 +47,18 @@ def _read_upgraded_names(node: Node) -> set[str]:
     return node.database.get_value("upgraded_hubs", set[str]) or set()
 
 
+def _list_consent_publishers(node: Node) -> set[str]:
+    """Return the hubs that have published their own `CapConsent`, which release 0.1.0 never does."""
+    # R10: another hub publishes a member's first consent only with its drain or removal.
+    settings = node.catalog.settings
+    members = settings.get_all(HubMember).values()
+    undrained_names = {member.name for member in members if member.state == "active" and not member.cancellation_count}
+    return undrained_names & settings.get_all(CapConsent).keys()
+
+
 def _list_legacy_hubs(node: Node) -> list[str]:
     """Return the peers that run release 0.1.0, and those of an unknown release with a published cap to prune by."""
-    upgraded_names = _read_upgraded_names(node)
+    upgraded_names = _read_upgraded_names(node) | _list_consent_publishers(node)
     return [
         link.name
         for link in node.links

@@ -15,7 +15,6 @@ from replayhub.units import format_size
 
 TRANSIT_FRACTION = 0.1
 TOLERANCE_FRACTION = TRANSIT_FRACTION / 4
-LARGE_SEGMENT_FRACTION = 0.75 * TRANSIT_FRACTION  # Of a cap: the transit space that the prune tolerance leaves.
 EFFICIENT_PRUNE_SIZE = 256  # A record of this many IDs spans several database pages, so little of them is wasted.
 
 Caps = Mapping[str, int | None]
@@ -38,10 +37,10 @@ def compute_limit(caps: Caps) -> float:
     return (1 - TRANSIT_FRACTION) * max(compute_storable_bytes(sizes), sizes[-1]) if sizes else 0
 
 
-def compute_excess(totals: Totals, limit_bytes: float) -> int:
-    """Return the bytes to prune: those above `limit_bytes`, once they exceed its tolerance."""
+def compute_excess(totals: Totals, limit_bytes: float, *, has_tolerance: bool = True) -> int:
+    """Return the bytes to prune: those above `limit_bytes`, once they exceed its tolerance, if it `has_tolerance`."""
     # R10: no hub of an earlier release tolerated a larger fraction of its own limit, so an upgrade finds no excess.
-    tolerance_bytes = limit_bytes * TOLERANCE_FRACTION
+    tolerance_bytes = limit_bytes * TOLERANCE_FRACTION if has_tolerance else 0
     return math.ceil(totals.live_bytes - limit_bytes) if totals.live_bytes > limit_bytes + tolerance_bytes else 0
 
 
@@ -104,6 +103,12 @@ def compute_prune_limit(settings: Settings) -> float:
     return max(limits)
 
 
+def _is_removed_as_dead(settings: Settings, member: HubMember) -> bool:
+    """A release without `is_dead` left the hub's cap in its `CapConsent`. If that was a drain, the limit only stays."""
+    consent = settings.get(CapConsent, member.name)
+    return member.is_dead or (member.state == "removed" and bool(consent and consent.cap_bytes))
+
+
 def find_adoptable_caps(settings: Settings) -> dict[str, int | None] | None:
     """Return caps with a lower limit, which needs no consent if the segments fit it.
 
@@ -112,7 +117,7 @@ def find_adoptable_caps(settings: Settings) -> dict[str, int | None] | None:
     caps = get_current_caps(settings)
     for name in list_unconsented_hubs(settings):
         member, cap = settings.get_all(HubMember)[name], settings.get(StorageCap, name)
-        if member.is_dead or (member.state == "active" and cap and cap.is_restored):
+        if _is_removed_as_dead(settings, member) or (member.state == "active" and cap and cap.is_restored):
             caps[name] = max((record.caps.get(name, 0) for record in list_limit_records(settings)), key=get_bound)
     limit = compute_limit(caps)
     return caps if 0 < limit < math.inf and math.ceil(limit) < compute_prune_limit(settings) else None

@@ -7,6 +7,7 @@ only selects replicas. Repair copies them, and evicts them with vouches (R6).
 import asyncio
 
 from replayhub.concurrency import get_time
+from replayhub.hub.capacity import TRANSIT_FRACTION
 from replayhub.hub.replica_index import Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import SURVEY_BATCH_SIZE, Survey, Surveyor
@@ -34,8 +35,11 @@ class Offloader:
         if spare_bytes is None or not self._node.is_ready or not self._replicas.is_active:
             return
         totals = self._node.catalog.get_totals()
-        segment_bytes = max(totals.live_bytes / max(1, totals.live_count), self._uploads.get_refused_bytes())
-        headroom_bytes = segment_bytes + HEADROOM_FRACTION * (self._index.get_stored_bytes() + spare_bytes)
+        usable_bytes = self._index.get_stored_bytes() + spare_bytes
+        segment_bytes = totals.live_bytes / max(1, totals.live_count)
+        if upload := self._uploads.get_refused_upload():  # Its size is unverified, so the transit space bounds it.
+            segment_bytes = max(segment_bytes, min(upload.size, TRANSIT_FRACTION * usable_bytes))
+        headroom_bytes = segment_bytes + HEADROOM_FRACTION * usable_bytes
         if spare_bytes < segment_bytes:
             self._surveyor.is_congested = True
             replicas = await self._select_replicas(headroom_bytes - spare_bytes)

@@ -50,7 +50,6 @@ class Retention:
         self._author = author
         self._reports = reports
         self._uploads = uploads
-        self._transit_bytes = capacity.LARGE_SEGMENT_FRACTION * capacity.get_bound(storage_cap)
         self._index = UsageIndex(node.catalog)
         cap = StorageCap(name=node.name, cap_bytes=storage_cap, allow_shrink=allow_shrink)
         self.caps = CapPublisher(node, author, self._index, cap)
@@ -95,22 +94,20 @@ class Retention:
         if capacity.compute_prune_limit(self._catalog.settings) == math.inf:
             return False  # Without a limit, the index is not built.
         async with self._index.hold_current() as totals:
-            return self._compute_excess(totals, self._get_refused_bytes()) > 0
+            return self._compute_excess(totals, has_tolerance=self._has_tolerance()) > 0
 
-    def _get_refused_bytes(self) -> int:
-        """An upload that exceeds the transit space cannot be saved before the prune that it causes, so it counts."""
-        refused_bytes = self._uploads.get_refused_bytes()
-        return refused_bytes if refused_bytes > self._transit_bytes else 0
+    def _has_tolerance(self) -> bool:
+        """The tolerance occupies transit space, so it does not apply while this hub refuses an upload for its cap."""
+        # R10: the upload itself never counts, so only saved segments above the limit are pruned.
+        return self._uploads.get_refused_upload() is None
 
-    def _compute_excess(self, totals: Totals, refused_bytes: int) -> int:
+    def _compute_excess(self, totals: Totals, *, has_tolerance: bool) -> int:
         # R10: a pending prune has not reduced `totals` yet, so a second one would remove the same excess twice. An
         # unpublished cap may be about to raise the limit.
         if Kind.PRUNE in map(get_kind, self._catalog.pending_heads) or not self.caps.is_published():
             return 0
         limit_bytes = capacity.compute_prune_limit(self._catalog.settings)
-        if totals.live_count and refused_bytes <= limit_bytes:
-            totals = Totals(totals.live_count, totals.live_bytes + refused_bytes)
-        return capacity.compute_excess(totals, limit_bytes)
+        return capacity.compute_excess(totals, limit_bytes, has_tolerance=has_tolerance)
 
     def _hash_prune_vector(self) -> str:
         return blake3(msgspec.msgpack.encode(sorted(self._catalog.get_heads(Kind.PRUNE).items()))).hexdigest()
@@ -138,8 +135,6 @@ class Retention:
             return False
         confirmed_ids = set.intersection(*(set(answer.ids) for answer in answers))
         victims = list(itertools.takewhile(lambda add: add.id in confirmed_ids, await self._accept_proposal(proposal)))
-        if proposal.refused_bytes > self._get_refused_bytes():
-            return False  # The upload was saved meanwhile, so it has been counted twice.
         if victims:
             unlearned_ids = set(self._list_unlearned(victims, learned)).union(*(item.unlearned_ids for item in answers))
             # First, because the record may take effect after a timeout or a crash.
@@ -155,8 +150,8 @@ class Retention:
             return None
         ballot, accepted_ids = prepared
         async with self._index.hold_current() as totals:
-            refused_bytes = self._get_refused_bytes()
-            vector_hash, excess_bytes = self._hash_prune_vector(), self._compute_excess(totals, refused_bytes)
+            vector_hash, has_tolerance = self._hash_prune_vector(), self._has_tolerance()
+            excess_bytes = self._compute_excess(totals, has_tolerance=has_tolerance)
             # R10: a hub that is cut off may have pruned `accepted_ids`, so they precede any other victim.
             known = self._catalog.look_up(accepted_ids)
             victim_ids = [segment_id for segment_id in accepted_ids if segment_id not in known.prunes]
@@ -164,7 +159,7 @@ class Retention:
                 positions = await select_victims(self._index, learned, excess_bytes, capacity.EFFICIENT_PRUNE_SIZE)
                 adds = self._catalog.read_adds(positions)
                 victim_ids += [adds[position].id for position in positions if position in adds]
-        return AcceptCapPrune(ballot, victim_ids, vector_hash, refused_bytes)
+        return AcceptCapPrune(ballot, victim_ids, vector_hash, has_tolerance)
 
     async def _accept_proposal(self, proposal: AcceptCapPrune) -> list[Add]:
         """Vote for `proposal` if it removes an excess, and return the victims that this hub confirms."""
@@ -178,7 +173,7 @@ class Retention:
         async with self._index.hold_current() as totals:
             if proposal.prune_vector_hash != self._hash_prune_vector() or not self._node.is_ready:
                 return []
-            victims, excess_bytes = [], self._compute_excess(totals, proposal.refused_bytes)
+            victims, excess_bytes = [], self._compute_excess(totals, has_tolerance=proposal.has_tolerance)
             live = self._catalog.look_up(proposal.ids).adds
             for adds in filter(None, map(live.get, proposal.ids)):
                 if excess_bytes > 0:

@@ -1,15 +1,13 @@
 """The two-hub upload (P1, R4)."""
 
 import contextlib
-import functools
 from collections.abc import AsyncIterable, AsyncIterator
 
 import msgspec
 
 from replayhub.concurrency import gather_all, get_time
-from replayhub.errors import InvalidSegmentError, StorageFullError, UnavailableError
+from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.capacity import LARGE_SEGMENT_FRACTION, compute_prune_limit
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.names import REPAIR_AGENT
@@ -17,7 +15,6 @@ from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
 from replayhub.node.progress import ThroughputMonitor
-from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
@@ -35,35 +32,24 @@ class UploadReceiver:
         self._refusal: tuple[Upload, float] | None = None
         self._throughput = ThroughputMonitor(prior=node.throughput)  # Cache fills use the other direction of the link.
 
-    def get_refused_bytes(self) -> int:
-        """Return the size of the largest unsaved upload that this hub has recently refused for its cap, or 0."""
+    def get_refused_upload(self) -> Upload | None:
+        """Return the latest upload that this hub refused for its cap, if that was recent and it is still unsaved."""
         if self._refusal is None or get_time() - self._refusal[1] > REFUSAL_LIFETIME_SECONDS:
-            return 0
+            return None
         known = self._node.catalog.look_up([self._refusal[0].id])
-        return 0 if known.adds or known.prunes else self._refusal[0].size
+        return None if known.adds or known.prunes else self._refusal[0]
 
-    async def _record_refusal(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> None:
-        """Record `upload` if it exceeds the transit space of the cap, so that it fits only after a prune."""
+    def _record_refusal(self, upload: Upload) -> None:
+        """Record `upload` if it exceeds the space under the cap, but not the whole cap."""
         spare_bytes = self._replicas.get_bytes_under_cap()
-        if spare_bytes is None or upload.size < self.get_refused_bytes():
-            return
-        usable_bytes = spare_bytes + self._replicas.index.get_stored_bytes()
-        max_bytes = min(usable_bytes, compute_prune_limit(self._node.catalog.settings))  # No prune makes more space.
-        if not max(spare_bytes, LARGE_SEGMENT_FRACTION * usable_bytes) < upload.size <= max_bytes:
-            return
-        # R10: the record causes a prune, so it needs a segment that can be saved. Its bytes are hashed, and not stored.
-        verifier = SegmentVerifier(upload.id, upload.size)
-        async for chunk in chunks:
-            await self._node.environment.run_blocking(functools.partial(verifier.update, memoryview(chunk)))
-        verifier.finish()
-        if upload.size >= self.get_refused_bytes():
+        if spare_bytes is not None and 0 < upload.size - spare_bytes <= self._replicas.index.get_stored_bytes():
             self._refusal = upload, get_time()
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
         if upload.agent == REPAIR_AGENT:
             upload = self._attribute_repair(upload)
-        async with self._create_incoming(upload, chunks) as incoming:
+        async with self._create_incoming(upload) as incoming:
             if not self._list_peers(upload):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
             local_write = self._replicas.store_replica(incoming, upload, chunks)
@@ -80,20 +66,18 @@ class UploadReceiver:
         return msgspec.structs.replace(upload, site=add.site, agent=add.agent)
 
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
-        async with self._create_incoming(upload, chunks) as incoming:
+        async with self._create_incoming(upload) as incoming:
             await self._replicas.store_replica(incoming, upload, chunks)
         # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
         return UploadResult("stored")
 
     @contextlib.asynccontextmanager
-    async def _create_incoming(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> AsyncIterator[IncomingSegment]:
-        """Reserve space for `upload`. Only a refusal reads `chunks`."""
+    async def _create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
         async with contextlib.AsyncExitStack() as stack:
             try:
                 incoming = await stack.enter_async_context(self._replicas.create_incoming(upload))
             except StorageFullError:
-                with contextlib.suppress(InvalidSegmentError):
-                    await self._record_refusal(upload, chunks)
+                self._record_refusal(upload)
                 raise
             with self._moves.prioritize_upload():
                 yield incoming

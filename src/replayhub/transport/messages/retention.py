@@ -41,4 +41,4 @@ class AcceptCapPrune(Request[CapPruneConfirmation]):
     ballot: Ballot
     ids: SegmentIds
     prune_vector_hash: str  # Of the prunes that the sender has applied. A hub that has applied others accepts nothing.
-    refused_bytes: Count = 0  # The size of an upload that exceeds the transit space, which counts as if it were saved.
+    has_tolerance: bool = True  # If false, every byte above the limit is an excess.
