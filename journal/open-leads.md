@@ -18,9 +18,14 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - An I/O error inside SQLite during the catalog's migration logged a traceback at `91a5c58`.
 - No metric or alert covers a lost or unreadable outbox file.
 - `ReplayhubSiteSilent` probably fires for a suspended site.
+- Once, all checks passed although a hub's cache was read-only.
+- A damaged file in `admin.toml.versions/` is never rewritten.
+- The runbook's edits of a configuration file miss an indented key.
+- A recall just after a holder's restart may miss an upload that a schema refused.
 
 ## Sites and clients
 
+- `Segment.arrays` can no longer be assigned.
 - An upgrade writes no `segments/discards` files for the discards that are already in the database.
 - On a full disk, a site holds the segments of a refused discard only in memory.
 - A `PUT` without an agent is queued as `unknown`, and should then block every agent's `flush`. That name is not reserved.
@@ -32,6 +37,7 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
 ## Cases that no tester ran on real processes
 
+- The upgrade of a large 0.1.0 network at the top of its tolerance ([RK5](bugs/rk5-upgrade-prunes-tolerance.md)).
 - Over 10,000 discards, and a kill or power loss during `discard`.
 - Repair uploads that fill the outbox.
 - SI1 in a partial partition, and whether SI7 delays the mirroring of cursors.
@@ -42,3 +48,9 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - A segment of version 2 by `PUT`.
 - The census with a large catalog, and a retest of the fixes for AC5, K21, K22 and K33e.
 - The fixes for damaged `owner` files, CL5, CL6, CL11 and CL16, which their retester only read.
+
+## Gaps in the simulator's checks of caps
+
+- The oracle keeps a low cap consented after a raise, counts an added hub as 0, and takes a refused request as consent.
+- `can_save` trusts the product's own limit, and excuses a full hub that could move replicas away.
+- Few random seeds prune: with K3's rule restored, 35 capped seeds passed, of which 5 pruned.

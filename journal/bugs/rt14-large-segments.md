@@ -1,7 +1,8 @@
 # Large segments were neither saved nor pruned (open above a tenth of a cap)
 
 - **Found by:** A model tester.
-- **Symptom:** With segments of a tenth of the cap, the tenth was never saved.
+- **Symptom:** With segments of a tenth of the cap, the tenth was never saved. Under the failed fix below, simulator seed 427
+  also stalled within the tolerance, with segments of a twentieth of the cap.
 - **Cause:** A prune needed a total that no admissible upload could reach.
 - **Failed fix:** A refused upload of over 7.5% of the hub's cap counted towards the limit as if it were saved. That
   pruned below the limit for [invalid](rk3-invalid-upload-prunes.md), [abandoned](rl4-abandoned-upload-prunes.md) and
