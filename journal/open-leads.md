@@ -18,6 +18,9 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - An I/O error inside SQLite during the catalog's migration logged a traceback at `91a5c58`.
 - No metric or alert covers a lost or unreadable outbox file.
 - `ReplayhubSiteSilent` probably fires for a suspended site.
+- In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.
+- In the simulator, a listed segment with two copies stayed in the outbox, because full hubs refused its repeated upload.
+- RL1 should remain if a hub of `91a5c58` removes a dead hub whose `CapConsent` this release set to `None`.
 - Once, all checks passed although a hub's cache was read-only.
 - A damaged file in `admin.toml.versions/` is never rewritten.
 - The runbook's edits of a configuration file miss an indented key.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 
 import numpy as np
 import pytest
@@ -179,3 +180,40 @@ def test_upload_that_no_second_hub_can_store_prunes_nothing(hub_options):
 
     set_caps(hub_options, 30_000, 20_000, 20_000, 20_000)
     run_script(run_scenario, hub_count=4)
+
+
+def test_upload_that_no_prune_would_admit_prunes_nothing_within_the_tolerance():
+    async def run_scenario(world):
+        segment_ids = await world.save_segments(92_200 // world.create_upload(0).size)
+        with pytest.raises(TimeoutError):
+            await upload_until_saved(world, create_sized_upload(world, 0, 20_000))
+        assert list_segment_ids(world.hubs[0]) == set(segment_ids)
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RM1: one refusal suspends the tolerance.")
+def test_abandoned_upload_prunes_nothing_within_the_tolerance():
+    async def run_scenario(world):
+        await world.save_segments(92_200 // world.create_upload(0).size)
+        upload = create_sized_upload(world, 0, 9000)
+        with contextlib.suppress(StorageFullError):
+            await world.create_channel(world.hubs[0], "site-0").put_segment(upload, world.read_chunks(upload))
+        await asyncio.sleep(30)
+        return upload.id in world.oracle.saved_ids or not world.oracle.pruned_ids
+
+    assert run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="RM2: below the limit, only one hub has space for a copy.")
+def test_full_network_saves_large_segments_while_a_hub_is_down():
+    async def run_scenario(world):
+        await asyncio.sleep(10)
+        world.hubs[-1].crash()
+        generator = random.Random(0)
+        for index in range(100):
+            upload = create_sized_upload(world, index, generator.randint(3000, 4750))
+            await world.publish_segment(upload)
+            await world.wait_until(lambda upload=upload: upload.id in world.oracle.saved_ids)
+
+    run_script(run_scenario, hub_count=4, storage_cap=50_000)

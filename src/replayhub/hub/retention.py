@@ -94,12 +94,14 @@ class Retention:
         if capacity.compute_prune_limit(self._catalog.settings) == math.inf:
             return False  # Without a limit, the index is not built.
         async with self._index.hold_current() as totals:
-            return self._compute_excess(totals, has_tolerance=self._has_tolerance()) > 0
+            return self._compute_excess(totals, has_tolerance=self._has_tolerance(totals)) > 0
 
-    def _has_tolerance(self) -> bool:
-        """The tolerance occupies transit space, so it does not apply while this hub refuses an upload for its cap."""
+    def _has_tolerance(self, totals: Totals) -> bool:
+        """The tolerance occupies transit space, so it does not apply while that keeps a refused upload out."""
         # R10: the upload itself never counts, so only saved segments above the limit are pruned.
-        return self._uploads.get_refused_upload() is None
+        excess_bytes = totals.live_bytes - capacity.compute_prune_limit(self._catalog.settings)
+        rounding_bytes = totals.live_bytes / max(1, totals.live_count)  # A prune removes whole segments.
+        return not self._uploads.can_admit_refused(excess_bytes + rounding_bytes)
 
     def _compute_excess(self, totals: Totals, *, has_tolerance: bool) -> int:
         # R10: a pending prune has not reduced `totals` yet, so a second one would remove the same excess twice. An
@@ -150,7 +152,7 @@ class Retention:
             return None
         ballot, accepted_ids = prepared
         async with self._index.hold_current() as totals:
-            vector_hash, has_tolerance = self._hash_prune_vector(), self._has_tolerance()
+            vector_hash, has_tolerance = self._hash_prune_vector(), self._has_tolerance(totals)
             excess_bytes = self._compute_excess(totals, has_tolerance=has_tolerance)
             # R10: a hub that is cut off may have pruned `accepted_ids`, so they precede any other victim.
             known = self._catalog.look_up(accepted_ids)

@@ -39,6 +39,11 @@ class UploadReceiver:
         known = self._node.catalog.look_up([self._refusal[0].id])
         return None if known.adds or known.prunes else self._refusal[0]
 
+    def can_admit_refused(self, freed_bytes: float) -> bool:
+        """Return whether an upload was refused that would fit under the cap with `freed_bytes` more."""
+        upload = self.get_refused_upload()
+        return upload is not None and upload.size <= (self._replicas.get_bytes_under_cap() or 0) + freed_bytes
+
     def _record_refusal(self, upload: Upload) -> None:
         """Record `upload` if it exceeds the space under the cap, but not the whole cap."""
         spare_bytes = self._replicas.get_bytes_under_cap()
