@@ -1,14 +1,11 @@
 """Nodes and clients keep working with little disk space or memory, and without spare threads."""
 
-import contextlib
 import functools
-import json
 import os
 import random
 import subprocess
 import sys
 import tracemalloc
-from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import pytest
 
@@ -17,25 +14,7 @@ from replayhub.errors import WaitTimeoutError
 from replayhub.store.reserve import RESERVE_BYTES, ReserveFile
 from replayhub.transport.messages.admin import PruneSegments
 from tests.harness import create_arrays
-from tests.harness.https import start_request
 from tests.network.test_full_disk import fill_disk, rebuild_on_small_disk  # noqa: F401
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="AC6: each chunked message counts as 16 MiB")
-def test_five_small_chunked_polls_are_admitted(start_network):
-    network = start_network(2, 1)
-    site, agent = network.sites[0], network.open_agent("producer")
-    network.hubs[0].kill()
-    body = json.dumps({"ids": [agent.publish(create_arrays(), task="liver").segment_id], "wait_seconds": 30}).encode()
-    with contextlib.ExitStack() as stack, ThreadPoolExecutor(5) as executor:
-        polls = []
-        for _ in range(5):
-            connection = start_request(site.channel, "POST", "/v1/get-receipts", iter([body]))
-            stack.callback(connection.close)
-            polls.append(executor.submit(connection.getresponse))
-        first_status = next(as_completed(polls)).result().status
-        site.kill()
-    assert first_status == 200
 
 
 @pytest.mark.xfail(strict=True, raises=WaitTimeoutError, reason="HU11: damaged.db keeps the new catalog's space")

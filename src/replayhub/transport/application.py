@@ -143,8 +143,8 @@ class Application:
             principal = self._service.authenticate(exchange.get_token())
             principal.require_role(*self._service.routes[request_type].roles)  # Before the body is read.
             limit_bytes = MAX_REPORT_BYTES if request_type is StoreSiteReport else MAX_MESSAGE_BYTES
-            with self._limiter.admit_message(principal.name, exchange.get_max_message_size()):
-                request = await exchange.read_message(request_type, limit_bytes)
+            with self._limiter.admit_message(principal.name, exchange.get_declared_size()) as reserve_bytes:
+                request = await exchange.read_message(request_type, limit_bytes, reserve_bytes)
                 self._service.authenticate(exchange.get_token())  # It may have been revoked while the body arrived.
                 response = await self._service.handle_request(principal, request)
                 if principal.role == "site":  # It may have been suspended while its poll was open.

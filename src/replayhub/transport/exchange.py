@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 import msgspec
@@ -24,7 +24,7 @@ from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     ErrorResponse,
 )
-from replayhub.transport.request_limits import MAX_MESSAGE_BYTES, check_message_size
+from replayhub.transport.request_limits import check_message_size
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS
 
 METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -60,14 +60,17 @@ class Exchange:
             self.streamed_bytes += sum(map(len, chunks))
             yield chunks
 
-    def get_max_message_size(self) -> int:
-        return MAX_MESSAGE_BYTES if math.isinf(self._body.unread_bytes) else int(self._body.unread_bytes)
+    def get_declared_size(self) -> int:
+        return 0 if math.isinf(self._body.unread_bytes) else int(self._body.unread_bytes)
 
-    async def read_message(self, message_type: type[Any], limit_bytes: int) -> Any:
+    async def read_message(
+        self, message_type: type[Any], limit_bytes: int, reserve_bytes: Callable[[int], None]
+    ) -> Any:
         body = bytearray()
         async for chunks in self.read_batches():
             body += b"".join(chunks)
             check_message_size(len(body), limit_bytes)
+            reserve_bytes(len(body))
         try:
             if self.scope.headers.get("content-type") == MSGPACK_TYPE:
                 return msgspec.msgpack.decode(body, type=message_type)

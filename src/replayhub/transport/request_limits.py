@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from replayhub.errors import LimitExceededError, OverloadedError
 
@@ -23,21 +23,30 @@ class RequestLimiter:
         self._byte_counts: Counter[str] = Counter()
 
     @contextlib.contextmanager
-    def admit_message(self, client: str, size: int) -> Iterator[None]:
-        check_message_size(size)
-        if (
-            self._request_counts[client] >= MAX_CLIENT_REQUEST_COUNT
-            or self._byte_counts[client] + size > MAX_CLIENT_MESSAGE_BYTES
-        ):
-            raise OverloadedError(
-                f"{client} has reached the limit of {MAX_CLIENT_REQUEST_COUNT} concurrent requests, or of "
-                f"{MAX_CLIENT_MESSAGE_BYTES} bytes in their bodies. Retry later.",
-                RETRY_AFTER_SECONDS,
-            )
+    def admit_message(self, client: str, declared_size: int) -> Iterator[Callable[[int], None]]:
+        """Yield a function that raises the message's size, for a chunked body as it arrives."""
+        reserved_bytes = 0
+
+        def reserve_bytes(size: int) -> None:
+            nonlocal reserved_bytes
+            added_bytes = max(0, size - reserved_bytes)
+            if (
+                self._request_counts[client] > MAX_CLIENT_REQUEST_COUNT
+                or self._byte_counts[client] + added_bytes > MAX_CLIENT_MESSAGE_BYTES
+            ):
+                raise OverloadedError(
+                    f"{client} has reached the limit of {MAX_CLIENT_REQUEST_COUNT} concurrent requests, or of "
+                    f"{MAX_CLIENT_MESSAGE_BYTES} bytes in their bodies. Retry later.",
+                    RETRY_AFTER_SECONDS,
+                )
+            self._byte_counts[client] += added_bytes
+            reserved_bytes += added_bytes
+
+        check_message_size(declared_size)
         self._request_counts[client] += 1
-        self._byte_counts[client] += size
         try:
-            yield
+            reserve_bytes(declared_size)
+            yield reserve_bytes
         finally:
             self._request_counts[client] -= 1
-            self._byte_counts[client] -= size
+            self._byte_counts[client] -= reserved_bytes
