@@ -12,6 +12,8 @@ from replayhub.cli import main
 os.fsync = lambda _descriptor: signal.raise_signal(signal.SIGTERM)
 main()
 """
+# Under nohup, the test's process would inherit an ignored SIGHUP.
+HANGUP_PROGRAM = "import signal; signal.signal(signal.SIGHUP, signal.SIG_DFL)" + PROGRAM.replace("SIGTERM", "SIGHUP")
 
 
 def test_sigterm_during_a_write_leaves_no_temporary_file(start_network, tmp_path):
@@ -22,3 +24,11 @@ def test_sigterm_during_a_write_leaves_no_temporary_file(start_network, tmp_path
     result = subprocess.run([sys.executable, "-c", PROGRAM, *arguments])
     assert list(output_directory.iterdir()) == []
     assert result.returncode == 128 + signal.SIGTERM
+
+
+def test_sighup_during_a_write_leaves_no_temporary_file(start_network, tmp_path):
+    network = start_network(2, 1)
+    network.wait_until_listed(publish_saved(network.open_agent("producer")))
+    options = "--agent=learner", f"--kit={network.get_agent_kit()}", f"--output={tmp_path}"
+    subprocess.run([sys.executable, "-c", HANGUP_PROGRAM, "pull", *options])
+    assert list(tmp_path.glob(".*.partial")) == []

@@ -38,7 +38,9 @@ def command(
     from replayhub.client.agent import Agent
 
     # The default action would leave a temporary file with segment data.
-    signal.signal(signal.SIGTERM, lambda signal_number, _frame: sys.exit(128 + signal_number))
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) != signal.SIG_IGN:  # nohup ignores SIGHUP.
+            signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))
     segment_count = segment_bytes = 0
     with Agent(agent_name, kit_path, timeout=timeout_seconds) as agent, Progress() as progress:
         _create_durable_directory(output_directory.absolute())
