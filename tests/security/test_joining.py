@@ -1,5 +1,6 @@
 """Join codes, and the reissue of credentials."""
 
+import os
 import textwrap
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +14,8 @@ from replayhub.transport.messages.admin import ListSettings
 from replayhub.transport.tokens import create_token, hash_token
 from tests.harness import get_sorted_ids, publish_saved, pull_segments, run_cli, wait_until
 from tests.harness.access import create_channel, invite_site, is_token_accepted, read_token, run_join, start_joined_site
+
+SERVICE_USER_ID = 12345
 
 
 def test_site_joins_once_with_a_code_that_a_mail_program_wrapped(start_network):
@@ -111,3 +114,17 @@ def test_reissue_of_the_agent_kit_keeps_memory_map_disabled(create_network):
     kit_path.write_text("memory_map = false\n" + kit_path.read_text())
     run_cli("kit", "reissue", "--kit", kit_path, "--yes")
     assert not load_kit(kit_path).memory_map
+
+
+def test_join_as_root_leaves_the_token_readable_by_the_node(start_network):
+    network = start_network(2, 1)
+    site = network.sites[0]
+    site.kill()
+    try:
+        for path in [site.directory, *site.directory.rglob("*")]:
+            os.chown(path, SERVICE_USER_ID, -1)
+    except OSError:
+        pytest.skip("Changing the owner of a file needs root.")
+    code = network.run_admin_cli("site", "reissue", site.name, input_text="y\n").stdout.split()[-1]
+    run_join(network, code, site.name, expected_exit_code=None)
+    assert (site.directory / "token").stat().st_uid == SERVICE_USER_ID

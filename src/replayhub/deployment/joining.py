@@ -99,7 +99,8 @@ def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | N
         config_keys = {"proxy_url": proxy_url, "ca_bundle": CA_BUNDLE_NAME if ca_bundle else None}
         _complete_directory(path, Network(code.network_id, code.ca_certificate, members), site, token, config_keys)
     directory.next_token_path.unlink(missing_ok=True)  # It may have leaked with the token that is being replaced.
-    pending_path.replace(directory.token_path)
+    write_private_file(directory.token_path, token)  # Unlike a rename, this keeps the owner of the old token.
+    pending_path.unlink()  # `token_path` has a durable copy.
     sync_path(path)
 
 
