@@ -64,3 +64,13 @@ def test_publish_does_not_fence_a_running_agent(shared_network, unique_name, tmp
     np.savez(tmp_path / "round.npz", **create_arrays())
     run_publish(shared_network, unique_name, tmp_path / "round.npz")
     assert list(agent.pull(tasks=unique_name)) == []
+
+
+def test_publish_reports_queued_files_when_the_outbox_fills(start_network, tmp_path):
+    network = start_network(2, 1, site_config={"outbox_size": "1.5 MB"})
+    network.hubs[0].kill()
+    paths = [tmp_path / "first.npz", tmp_path / "second.npz"]
+    for path in paths:
+        np.savez(path, **create_arrays(1_000_000))
+    results = run_publish(network, "liver", *paths, "--timeout", "1s", expected_exit_code=1)
+    assert [result["status"] for result in results] == ["queued"]

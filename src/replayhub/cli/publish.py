@@ -38,9 +38,9 @@ def command(
     """
     connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
     with Progress() as progress:
-        receipts = _queue_files(connection, agent_name, files, task, progress)
+        receipts, handled_count, queue_error = _queue_files(connection, agent_name, files, task, progress)
         with contextlib.suppress(WaitTimeoutError):
-            for index, receipt in enumerate(receipts.values()):
+            for index, receipt in enumerate([] if queue_error else receipts.values()):
                 progress.show_message(f"Saved {index:,} of {len(receipts):,} segments")
                 with contextlib.suppress(SegmentPrunedError):
                     receipt.wait(timeout_seconds)
@@ -49,7 +49,7 @@ def command(
         for path, receipt in receipts.items():
             receipt_statuses[path] = receipt.status
     statuses = []
-    for path in files:
+    for path in files[:handled_count]:
         segment_id, status = (
             (receipts[path].segment_id, receipt_statuses[path]) if path in receipts else (None, "invalid")
         )
@@ -62,14 +62,19 @@ def command(
         for status, description in _FAILURE_DESCRIPTIONS.items()
         if status in statuses
     ]
+    if queue_error:
+        failures.append(f"Stopped at {click.format_filename(files[handled_count])}: {queue_error}")
     if failures:
         raise ReplayHubError(" ".join(failures))
 
 
 def _queue_files(
     connection: NodeConnection, agent_name: str, paths: tuple[Path, ...], task: str, progress: Progress
-) -> dict[Path, "Receipt"]:
-    """Return the receipts of the valid files. An invalid file is reported, and does not block the others."""
+) -> tuple[dict[Path, "Receipt"], int, ReplayHubError | None]:
+    """Return the receipts, the number of handled `paths`, and the error at the next path, if any.
+
+    An invalid file is reported, and does not block the others.
+    """
     from replayhub.client.receipts import publish_segment
     from replayhub.segment.files import load_arrays
 
@@ -80,4 +85,8 @@ def _queue_files(
             receipts[path] = publish_segment(connection, agent_name, load_arrays(path), task)
         except InvalidRequestError as error:
             click.echo(escape_text(f"Skipped {path.name}: {error}"), err=True)
-    return receipts
+        except ReplayHubError as error:
+            if not receipts:
+                raise
+            return receipts, index, error
+    return receipts, len(paths), None
