@@ -24,6 +24,7 @@ class Session(msgspec.Struct, frozen=True):
     id: str
     batch_number: int = 0
     batch: dict[str, bool] = {}  # The `redelivered` flag of each ID in batch `batch_number`, for a retry.
+    is_provisional: bool = False  # It took its cursor from an unchecked disk, and has had no batch since.
 
 
 @dataclass(frozen=True)

@@ -40,6 +40,7 @@ from replayhub.transport.service import Principal
 
 CHECKPOINT_VERSION = 1
 FENCED_SESSION_COUNT = 8
+PROVISIONAL_PREFIX = "provisional:"  # Of a cursor from an unchecked disk. A reopen prefers the site's cursor to it.
 
 
 def list_ended_sessions(cursor: Cursor) -> tuple[str, ...]:
@@ -86,7 +87,18 @@ class Sessions:
                 self._node.check_not_recovering()
                 with self._reserve_name(request.agent):
                     await self._cursors.save([cursor])
-            return self._export_checkpoint(cursor.agent, cursor.committed)
+            return self._export_committed(cursor)
+
+    def _is_provisional(self, cursor: Cursor) -> bool:
+        """Return whether a recovery may yet replace the cursor from which the session started."""
+        return cursor.session is not None and cursor.session.is_provisional and not self._node.is_ready
+
+    def _export_committed(self, cursor: Cursor) -> Checkpoint:
+        """Return the checkpoint that the process presents if the site loses its session."""
+        checkpoint = self._export_checkpoint(cursor.agent, cursor.committed)
+        if self._is_provisional(cursor):
+            checkpoint.cursor = PROVISIONAL_PREFIX + checkpoint.cursor
+        return checkpoint
 
     @contextlib.contextmanager
     def _reserve_name(self, agent_name: str) -> Iterator[None]:
@@ -110,7 +122,11 @@ class Sessions:
             self._check_follows_removal(cursor, request.previous_session)
         if request.session in cursor.fenced_session_ids:
             raise self._create_fenced_error(request.agent)
-        if request.checkpoint:
+        if request.yielded_ids:
+            self._node.check_ready()  # A rolled-back catalog has no positions for them.
+        has_own_cursor = request.checkpoint is not None and not request.checkpoint.cursor.startswith(PROVISIONAL_PREFIX)
+        is_provisional = not has_own_cursor and not self._node.is_ready
+        if request.checkpoint and (has_own_cursor or request.agent not in self._cursors.by_agent):
             committed = await self._import_checkpoint(request.agent, request.checkpoint)
         elif request.agent in self._cursors.by_agent:
             committed = cursor.committed
@@ -123,7 +139,7 @@ class Sessions:
             handed=cursor.handed | delivered,
             delivered=delivered,
             committed=committed,
-            session=Session(request.session),
+            session=Session(request.session, is_provisional=is_provisional),
             fenced_session_ids=list_ended_sessions(cursor),
         )
 
@@ -156,6 +172,7 @@ class Sessions:
             return DotSet()
         if not self._mirror.has_caught_up:
             raise UnavailableError(f"{self._node.name} must mirror the catalog before it can apply start={start!r}.")
+        self._node.check_ready()
         skipped = self._catalog.add_positions.copy()
         if start == "now":
             return DotSet(skipped)
@@ -167,6 +184,8 @@ class Sessions:
         return DotSet(skipped - self._find_positions([digest.hex() for heap in newest.values() for _, digest in heap]))
 
     async def handle_create_checkpoint(self, _principal: Principal, request: CreateCheckpoint) -> Checkpoint:
+        if self._is_provisional(self.get_session(request)[0]):
+            self._node.check_ready()
         return self._export_checkpoint(request.agent, self._get_learned(request))
 
     async def handle_commit(self, _principal: Principal, request: Commit) -> Checkpoint:
@@ -175,7 +194,7 @@ class Sessions:
             if learned != cursor.committed:
                 await self._cursors.save([replace(cursor, committed=learned)])
             # R15: `learned` is durable: it was just stored, or equals a `committed` that was stored before.
-            return self._export_checkpoint(request.agent, learned)
+            return self._export_committed(replace(cursor, committed=learned))
 
     def _get_learned(self, request: Commit | CreateCheckpoint) -> DotSet:
         """R15: what this session was handed, except what the process did not receive or has not yielded."""
@@ -219,7 +238,7 @@ class Sessions:
                     f"The checkpoint is for {key} {actual_value!r:.100}, not {expected_value!r}."
                 )
         try:
-            data = base64.b64decode(checkpoint.cursor, validate=True)
+            data = base64.b64decode(checkpoint.cursor.removeprefix(PROVISIONAL_PREFIX), validate=True)
         except ValueError as error:
             raise InvalidCheckpointError(f"The cursor is damaged: {error}.") from error
         dot_set, is_covered = import_dot_set(self._catalog, data)

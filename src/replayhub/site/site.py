@@ -102,15 +102,15 @@ class Site(Node):
             agent.CreateCheckpoint: self._create_offline_route(self.sessions.handle_create_checkpoint),
             agent.Commit: self._create_offline_route(self.sessions.handle_commit),
             agent.RejectSegment: self._create_offline_route(self.sessions.handle_reject),
-            agent.GetReceipts: self._create_offline_route(self.outbox.handle_get_receipts),
-            agent.Flush: self._create_offline_route(self.outbox.handle_flush),
+            agent.GetReceipts: self._create_offline_route(self._handle_get_receipts),
+            agent.Flush: Route(AGENTS, self.outbox.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
-            safety.ListSchemas: self._create_offline_route(self._handle_list_schemas),
+            safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
             safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.AcknowledgeLosses: Route(AGENTS, self.outbox.handle_acknowledge_losses),
             safety.RemoveAgent: Route(AGENTS, self._handle_remove_agent),
-            reader.FindExcluded: self._create_offline_route(reader_requests.handle_find_excluded),
+            reader.FindExcluded: Route(AGENTS, reader_requests.handle_find_excluded),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
             reader.SampleSegments: Route(AGENTS, reader_requests.handle_sample),
             status.ListSegments: Route(AGENTS, self._handle_list_segments),
@@ -118,7 +118,7 @@ class Site(Node):
         }
 
     def _create_offline_route(self, handle: Callable[[Principal, Any], Awaitable[Any]]) -> Route:
-        """Return a route that agents can use before any hub has answered. It must not list or hand over a segment."""
+        """Return a route that agents can use before the rollback check. Its answer must be right on any old disk."""
 
         async def handle_unless_recovering(principal: Principal, request: Request[Any]) -> Any:
             self.check_not_recovering()
@@ -211,6 +211,15 @@ class Site(Node):
 
     async def verify_durable_file(self, segment_id: str) -> None:
         await self.outbox.quarantine_if_damaged(segment_id)
+
+    async def _handle_get_receipts(
+        self, principal: Principal, request: agent.GetReceipts
+    ) -> list[agent.PublicationStatus]:
+        """An unchecked disk may have lost the outcome of any publication but those to this process."""
+        publications = self.outbox.list_publications(request.ids)
+        if set(request.ids) != {item.segment_id for item in publications if item.is_from_this_process}:
+            self.check_ready()
+        return await self.outbox.handle_get_receipts(principal, request)
 
     async def _handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
         try:

@@ -1,0 +1,77 @@
+"""A site that was rolled back to a snapshot gives no answer that depends on its unchecked disk."""
+
+from tests.harness import create_arrays, pull_segments
+
+
+def test_commit_before_the_rollback_check_covers_yielded_segments(world):
+    agent = world.open_agent()
+    world.site.take_backup()
+    for _ in range(2):
+        world.add_segments(1)
+        pull_segments(agent, 1)
+    world.roll_back_site()
+    agent.commit()
+    world.advance_time(30)
+    assert not list(agent.pull())
+
+
+def test_agent_opened_before_the_rollback_check_resumes_from_the_mirrored_cursor(world):
+    agent = world.open_agent()
+    world.site.take_backup()
+    world.add_segments(2)
+    pull_segments(agent, 2)
+    agent.commit()
+    world.roll_back_site()
+    agent = world.open_agent()
+    world.advance_time(30)
+    assert not list(agent.pull())
+
+
+def test_saved_segment_stays_saved_before_the_rollback_check(world):
+    agent = world.open_agent()
+    world.site.take_backup()
+    receipt = agent.publish(create_arrays(), "liver")
+    world.run_coroutine(world.wait_until_settled())
+    world.roll_back_site()
+    receipt.wait()
+    agent.flush()
+
+
+def test_pruned_segment_stays_excluded_before_the_rollback_check(world):
+    reader, segment_ids = world.open_agent().create_reader(), world.add_segments(1)
+    world.site.take_backup()
+    world.apply_prune(segment_ids)
+    world.roll_back_site()
+    assert reader.find_excluded(segment_ids) == set(segment_ids)
+
+
+def test_checkpoint_of_an_agent_opened_before_the_rollback_check_covers_the_mirrored_cursor(world):
+    agent = world.open_agent()
+    world.site.take_backup()
+    world.add_segments(2)
+    pull_segments(agent, 2)
+    agent.commit()
+    world.roll_back_site(offline_seconds=20)
+    agent = world.open_agent()
+    world.site.crash()
+    world.site.start()
+    agent.commit()
+    assert not world.site.node.is_ready
+    agent.load_state_dict(agent.state_dict())
+    world.advance_time(30)
+    assert not list(agent.pull())
+
+
+def test_running_agent_commits_at_a_site_that_restarted_offline(world):
+    agent = world.open_agent()
+    world.add_segments(2)
+    pull_segments(agent, 2)
+    world.partition_machines([world.site])
+    world.site.crash()
+    world.site.start()
+    agent.load_state_dict(agent.state_dict())
+    agent.commit()
+    assert agent.publish(create_arrays(), "liver").status == "queued"
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    assert not list(agent.pull())
