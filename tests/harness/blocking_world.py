@@ -84,13 +84,14 @@ class BlockingWorld(ScriptedWorld):
     def remove_hub(self, hub):
         self.publish_setting(self.hubs[0], HubMember(name=hub.name, url=f"https://{hub.name}", state="removed"))
 
-    def reissue_site_token(self):
+    def reissue_site_token(self, **options):
         """Do what `site reissue` and `site join` do. Only new channels of the site use the new token."""
         hub, name = self.hubs[0], self.site.name
         self.advance_time(MIRROR_SECONDS)
-        self.call_node(hub, InviteSite(name, hash_token("join-code"), 600, is_reissue=True))
-        self.call_node(hub, JoinSite(hash_token("reissued")), "join-code")
-        self._reissued_tokens[name] = "reissued"
+        token = f"{self._reissued_tokens[name]}-again" if name in self._reissued_tokens else "reissued"
+        self.call_node(hub, InviteSite(name, hash_token(f"{token}-code"), 600, is_reissue=True, **options))
+        self.call_node(hub, JoinSite(hash_token(token)), f"{token}-code")
+        self._reissued_tokens[name] = token
         self.advance_time(MIRROR_SECONDS)
 
     def rebuild_site(self, backup=None):

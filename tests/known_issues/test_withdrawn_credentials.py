@@ -4,11 +4,9 @@ import contextlib
 import stat
 
 import pytest
-from msgspec.structs import replace
 
 from replayhub.catalog.settings import SchemaPolicy
 from replayhub.errors import AuthenticationError, UnavailableError
-from replayhub.transport.messages.replication import GetSiteReport, StoreSiteReport
 from replayhub.transport.messages.safety import ListSchemas
 from replayhub.transport.tokens import hash_token
 from tests.harness import create_arrays, publish_saved, wait_until
@@ -61,25 +59,6 @@ def test_publication_with_a_replaced_agent_token_is_not_uploaded_after_a_rollbac
         former_agent.publish(create_arrays(), "liver")
     world.advance_time(60)
     assert not list_segment_ids(world.hubs[0])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Forged discard: a void report's discards are applied")
-def test_discard_sent_with_a_withdrawn_site_token_deletes_no_queued_segment(world, monkeypatch):
-    site, upload = world.site, world.create_upload(0)
-    monkeypatch.setattr(site.node.egress, "may_upload_to", lambda _link: False)
-    world.run_coroutine(world.publish_segment(upload))
-    world.advance_time(10)
-    site.take_backup()  # A leaked backup has the site's token, and the publication that a discard must name.
-    discards = [publication.create_discard() for publication in site.node.outbox.list_publications([upload.id])]
-    site.crash()
-    for hub in world.hubs:
-        report = world.call_node(hub, GetSiteReport(), site.name)
-        world.call_node(hub, StoreSiteReport(replace(report, discards=discards)), site.name)
-    world.reissue_site_token()
-    site.replace_disk(site.backup)
-    site.start()
-    world.advance_time(60)
-    assert upload.id in site.disk.durable.names or world.list_holders(upload.id)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K16: cache paths do not depend on the token")

@@ -69,6 +69,7 @@ class Invitation(msgspec.Struct, frozen=True):
     hub: str
     expiry_time: float
     is_addition: bool = False  # `site add` made it, not `site reissue`.
+    trusted_root_hashes: tuple[str, ...] = ()  # Of earlier credentials that did not leak. Their reports stay valid.
 
 
 class Authorization(msgspec.Struct, frozen=True):

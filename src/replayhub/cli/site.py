@@ -20,6 +20,12 @@ from replayhub.transport.messages.access import MAX_INVITATION_SECONDS, InviteSi
 DEFAULT_SITE_ADDRESS = "127.0.0.1:7399"
 
 _name_argument = click.argument("name", type=options.create_name_type("site"))
+_keep_cursors_option = click.option(
+    "--keep-cursors",
+    "should_keep_cursors",
+    is_flag=True,
+    help="Keep the commits and rejections that the site has mirrored. Use it only if its token has not leaked.",
+)
 
 
 def _create_invite_command(command_name: str, description: str) -> click.Command:
@@ -43,6 +49,7 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
         reason: str,
         as_json: bool,
         is_confirmed: bool = True,
+        should_keep_cursors: bool = False,
     ) -> None:
         from replayhub.deployment.joining import encode_join_code, invite_site
 
@@ -51,7 +58,7 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
         client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
         if not is_confirmed:
             require_confirmation(f"Invalidate every token of {name}? It is disconnected until it uses the new code.")
-        request = InviteSite(name, "", lifetime_seconds, is_reissue, reason)
+        request = InviteSite(name, "", lifetime_seconds, is_reissue, reason, should_keep_cursors=should_keep_cursors)
         code, expiry_time = invite_site(client, kit_path, request, hub_name)
         text = encode_join_code(code)
         print_result({"name": name, "code": text, "expiry_time": expiry_time}, text, as_json=as_json)
@@ -61,7 +68,7 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
             err=True,
         )
 
-    return options.yes_option(print_join_code) if is_reissue else print_join_code
+    return options.yes_option(_keep_cursors_option(print_join_code)) if is_reissue else print_join_code
 
 
 def _create_access_command(command_name: str, state: AccessState, description: str) -> click.Command:

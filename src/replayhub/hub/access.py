@@ -8,6 +8,7 @@ from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import Credential, HubMember, Invitation, RenewedToken, SiteAccess, Succession
 from replayhub.errors import ConflictError, LimitExceededError, NotFoundError
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.site_reports import list_trusted_root_hashes
 from replayhub.node.base import Node
 from replayhub.transport.messages.access import InviteSite, JoinSite, RenewToken, ReplaceOperatorToken, SetSiteAccess
 from replayhub.transport.messages.base import Empty
@@ -43,7 +44,13 @@ class AccessRequests:
         self._check_unused(request.token_hash)
         # Only this hub redeems the invitation, so its own clock sets the expiry time.
         expiry_time = self._get_wall_time() + request.lifetime_seconds
-        invitation = Invitation(request.token_hash, self._hub_name, expiry_time, is_addition=not request.is_reissue)
+        invitation = Invitation(
+            request.token_hash,
+            self._hub_name,
+            expiry_time,
+            is_addition=not request.is_reissue,
+            trusted_root_hashes=list_trusted_root_hashes(existing) if existing and request.should_keep_cursors else (),
+        )
         epoch = self._author.resolve_version(Credential, request.name, request.version)
         credential = Credential(name=request.name, role="site", token_hashes=(), epoch=epoch, invitation=invitation)
         await self._author.publish_settings([credential], principal.name, request.reason)

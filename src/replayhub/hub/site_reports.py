@@ -28,6 +28,7 @@ from replayhub.transport.service import Principal
 from replayhub.transport.tokens import TokenIndex
 
 ACTIVE_AGENT_SECONDS = 24 * 3600.0
+MAX_KNOWN_NAME_COUNT = 10_000
 IMPORT_BYTES_PER_SECOND = 1e6  # The pause after each cursor leaves the event loop to other clients.
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS site_reports (site TEXT PRIMARY KEY, time REAL NOT NULL, report BLOB NOT NULL)"
@@ -47,11 +48,19 @@ class _Summary(NamedTuple):
     disk: DiskVersion
     learned: LearnedSets
     site_time: float | None
+    agent_names: list[str]  # Of this report and all earlier ones, oldest first. So a forged report removes none.
 
 
 def _summarize_report(report: _StoredReport, time: float) -> _Summary:
     status = report.status.limit_reasons()
-    return _Summary(status, time, report.root_hash, report.version, report.disk, LearnedSets(), report.time)
+    names = list(dict.fromkeys([*report.known_agent_names, *report.committed_cursors]))
+    return _Summary(status, time, report.root_hash, report.version, report.disk, LearnedSets(), report.time, names)
+
+
+def list_trusted_root_hashes(credential: Credential) -> tuple[str, ...]:
+    """Return the values of `root_hash` with which a stored report is valid under `credential`."""
+    earlier_hashes = credential.invitation.trusted_root_hashes if credential.invitation else ()
+    return *credential.token_hashes, *earlier_hashes, *([""] if credential.epoch == 0 else [])
 
 
 class SiteReports:
@@ -81,7 +90,10 @@ class SiteReports:
             root_hash = self._tokens.get_credential(principal.token_hash).token_hashes[0]
             previous = self._get_valid_summary(principal.name)
             if previous is None or request.report.version >= previous.version:
-                await self._store_report(_StoredReport(**asdict(request.report), root_hash=root_hash))
+                report = _StoredReport(**asdict(request.report), root_hash=root_hash)
+                replaced = self._summaries.get(principal.name)
+                report.known_agent_names = replaced.agent_names[:MAX_KNOWN_NAME_COUNT] if replaced else []
+                await self._store_report(report)
             elif request.report.recovery_count < previous.version[0]:
                 previous.status.mirror_error = f"{self._node.name} holds a report from a later recovery of this site."
                 raise ConflictError(previous.status.mirror_error)
@@ -105,13 +117,14 @@ class SiteReports:
         if principal.name not in self._summaries:
             return None
         report = self._read_report(principal.name)
+        names = report.known_agent_names = self._summaries[principal.name].agent_names
         if self._get_valid_summary(principal.name):
             return report
-        # Whoever held the earlier credential may have forged this report. Only its withdrawals remain, so that a
+        # Whoever held the earlier credential may have forged this report. Its withdrawals remain, so that a
         # backup restored after a reissue undoes none. To forge one takes the ID of an unsaved segment or the hash of
-        # the agents' current token, and no hub reveals either.
+        # the agents' current token, and no hub reveals either. A forged name only makes an agent skip less.
         status, disk = replace(report.status, agents=[]), DiskVersion(0, 0, 0, b"")
-        return SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes)
+        return SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes, known_agent_names=names)
 
     def list_sites(self) -> list[ReportedSite]:
         return [ReportedSite(item.status, item.time, item.site_time) for item in self._list_valid_summaries()]
@@ -136,6 +149,6 @@ class SiteReports:
         summary, credential = self._summaries.get(site_name), self._settings.get(Credential, site_name)
         if summary is None or credential is None or self._settings.get_access_state(site_name) == "revoked":
             return None
-        if summary.root_hash:
-            return summary if summary.root_hash in credential.token_hashes else None
-        return summary if credential.epoch == 0 or summary.time > credential.time else None
+        if summary.root_hash in list_trusted_root_hashes(credential):
+            return summary
+        return summary if not summary.root_hash and summary.time > credential.time else None

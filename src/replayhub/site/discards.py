@@ -10,7 +10,7 @@ from replayhub.node.base import Node
 from replayhub.node.placement import COPY_COUNT
 from replayhub.site.egress import Egress
 from replayhub.site.outbox import Outbox
-from replayhub.site.publication_records import ID_PREFIX_LENGTH
+from replayhub.site.publication_records import ID_PREFIX_LENGTH, create_blocking_nonce
 from replayhub.site.reporter import DISCARDS_KEY, Reporter
 from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard
 from replayhub.transport.messages.safety import DiscardResult
@@ -81,9 +81,15 @@ class Discarder:
     async def repeat_discards(self, reported: list[Discard], untrusted: list[Discard]) -> None:
         """Keep a restored outbox from uploading what was discarded since its backup.
 
-        `untrusted` was sent with a withdrawn credential. All of it is applied, but it may fill only half of the list.
+        `untrusted` was sent with a withdrawn credential, and may be forged. It blocks segments and deletes none (P1),
+        and it may fill only half of the list.
         """
-        untrusted = [discard for discard in untrusted if len(discard.id_prefix) == ID_PREFIX_LENGTH]
+        untrusted = [
+            Discard(item.id_prefix, create_blocking_nonce(item.nonce))
+            for item in untrusted
+            if len(item.id_prefix) == ID_PREFIX_LENGTH
+            and item.nonce not in self._records.get_discard_nonces(item.id_prefix)
+        ]
         async with self._lock:
             local_discards = self._records.list_discards()
             try:

@@ -26,6 +26,11 @@ _PUBLICATION_NAME = re.compile(r"([0-9a-f]{16})\.([0-9a-f]{48})\.([0-9]+\.[0-9]{
 _DISCARD_NAME = re.compile(r"([0-9a-f]{16})\.(-?[0-9]{1,19})")
 
 
+def create_blocking_nonce(nonce: int) -> int:
+    """Return a nonce that blocks what `nonce` would delete. It is negative, so it names no publication."""
+    return nonce if nonce < 0 else ~(nonce % 2**63)
+
+
 @dataclass
 class Publication:
     segment_id: str
@@ -64,7 +69,8 @@ class PublicationRecords:
 
     def follows_all_discards(self, publication: Publication) -> bool:
         nonces = self.get_discard_nonces(publication.segment_id)
-        return not nonces or (nonces <= publication.earlier_nonces and not self.is_discarded(publication))
+        earlier_nonces = publication.earlier_nonces.union(map(create_blocking_nonce, publication.earlier_nonces))
+        return not nonces or (nonces <= earlier_nonces and not self.is_discarded(publication))
 
     def add_discards(self, discards: Iterable[Discard]) -> None:
         """Apply `discards` in memory."""

@@ -23,6 +23,7 @@ class InviteSite(Request[float]):
     is_reissue: bool = False  # The site has joined before, and all its tokens are to be refused from now on.
     reason: Reason = DEFAULT_REASON
     version: Count | None = None  # From `Settings.create_change_version`. By default, the hub creates it.
+    should_keep_cursors: bool = False  # No replaced token has leaked, so the site's stored report stays valid.
 
 
 class JoinSite(Request[list[HubMember]]):

@@ -108,6 +108,7 @@ class SiteReport(msgspec.Struct):
     time: Timestamp | None = None  # By the site's clock, like the times in `status`.
     # The last session ID of each, if the site knew it.
     removed_agents: Annotated[dict[Name, Name | None], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}
+    known_agent_names: list[Name] = []  # Set by the hub: the agents of every report that it has stored, void ones too.
 
     @property
     def version(self) -> tuple[int, int]:

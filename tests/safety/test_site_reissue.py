@@ -1,0 +1,44 @@
+"""What a recovering site takes from the reports of a credential that `site reissue` has replaced."""
+
+import pytest
+from msgspec.structs import replace
+
+from replayhub.transport.messages.replication import GetSiteReport, StoreSiteReport
+from tests.harness import get_sorted_ids, pull_segments
+
+
+def test_discard_sent_with_a_withdrawn_site_token_deletes_no_queued_segment(world, monkeypatch):
+    site, upload = world.site, world.create_upload(0)
+    monkeypatch.setattr(site.node.egress, "may_upload_to", lambda _link: False)
+    world.run_coroutine(world.publish_segment(upload))
+    world.advance_time(10)
+    site.take_backup()  # A leaked backup has the site's token, and the publication that a discard must name.
+    discards = [publication.create_discard() for publication in site.node.outbox.list_publications([upload.id])]
+    site.crash()
+    for hub in world.hubs:
+        report = world.call_node(hub, GetSiteReport(), site.name)
+        world.call_node(hub, StoreSiteReport(replace(report, discards=discards)), site.name)
+    world.reissue_site_token()
+    site.replace_disk(site.backup)
+    site.start()
+    world.advance_time(60)
+    world.rebuild_site(site.backup)  # The site has reported the discard again, with its valid token.
+    world.advance_time(60)
+    assert upload.id in site.disk.durable.names
+    assert not world.list_holders(upload.id)  # The discard may be genuine.
+    world.run_coroutine(world.publish_segment(upload))
+    world.advance_time(10)
+    assert world.list_holders(upload.id)
+
+
+@pytest.mark.parametrize("keep_flags", [[True], [True, True], [False, True], [True, False]])
+def test_commits_and_rejections_stay_valid_only_if_every_reissue_keeps_cursors(world, keep_flags):
+    agent, segment_ids = world.open_agent(auto_commit=True), world.add_segments(2)
+    pull_segments(agent, 2)
+    segment_ids += world.add_segments(1)
+    world.advance_time(5)
+    agent.reject(segment_ids[-1], "other columns")
+    for should_keep_cursors in keep_flags:
+        world.reissue_site_token(should_keep_cursors=should_keep_cursors)
+    world.rebuild_site()
+    assert get_sorted_ids(world.open_agent().pull()) == ([] if all(keep_flags) else sorted(segment_ids))
