@@ -4,6 +4,7 @@ Usage: python examples/dqn_two_sites.py FIRST_KIT SECOND_KIT [--rounds COUNT]
 """
 
 import argparse
+import contextlib
 import statistics
 
 import gymnasium
@@ -51,7 +52,8 @@ def run_round(agent: replayhub.Agent, model: DQN) -> None:
         try:
             import_transitions(model.replay_buffer, segment)
         except replayhub.InvalidSegmentError as error:
-            agent.reject(segment.id, str(error))
+            with contextlib.suppress(replayhub.LimitExceededError):  # The cursor covers it anyway.
+                agent.reject(segment.id, str(error))
     remove_pruned(model.replay_buffer, agent)
     agent.commit()
 

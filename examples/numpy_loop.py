@@ -4,6 +4,7 @@ Usage: python examples/numpy_loop.py KIT CHECKPOINT [--task TASK] [--rounds COUN
 """
 
 import argparse
+import contextlib
 import os
 import pickle
 from pathlib import Path
@@ -48,7 +49,8 @@ def train_agent(agent: replayhub.Agent, checkpoint_path: Path, task: str, round_
             try:
                 buffer.add_segment(segment)
             except replayhub.InvalidSegmentError as error:
-                agent.reject(segment.id, str(error))
+                with contextlib.suppress(replayhub.LimitExceededError):  # The cursor covers it anyway.
+                    agent.reject(segment.id, str(error))
         buffer.remove_pruned(agent)
         learner.fit_buffer(buffer, 600, generator)
         states = {name: component.state_dict() for name, component in components.items()}

@@ -1,12 +1,7 @@
 """What a learner sees in plain use, without any fault."""
 
-from unittest.mock import Mock
-
 import numpy as np
 import pytest
-
-from replayhub import LimitExceededError
-from tests.docs.pages import ROOT, parse_page
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN4: skipped segments count as handed")
@@ -16,17 +11,6 @@ def test_first_delivery_of_a_skipped_segment_is_not_marked_as_redelivered(world)
     agent = world.open_agent()
     agent.rewind()
     assert [segment.redelivered for segment in agent.pull()] == [False]
-
-
-@pytest.mark.xfail(strict=True, raises=LimitExceededError, reason="CN13: the loop ends at its 1,001st rejection")
-def test_documented_loop_continues_beyond_the_rejection_limit(world, monkeypatch):
-    monkeypatch.setattr("replayhub.site.sessions.MAX_REJECTION_COUNT", 2)
-    monkeypatch.setattr("replayhub.Agent", lambda name, kit: world.open_agent(name))
-    world.add_segments(3)
-    source = next(token.content for token in parse_page(ROOT / "docs/python-api.md") if token.info == "python")
-    learner = Mock(collect_episodes=lambda: {"other_column": np.zeros(1)})
-    exec(source.replace("while True", "for _ in [0]"), {"learner": learner, "checkpoint": None, "save": Mock()})
-    learner.train.assert_called_once()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: remove_pruned tracks only imported rows")

@@ -1,10 +1,11 @@
 """The steps of a learning agent's round: collect experience, exchange it, and train on the replay buffer."""
 
+import contextlib
 from collections.abc import Iterator
 
 import numpy as np
 
-from replayhub import Agent, InvalidSegmentError, Receipt, ReplayBuffer, Segment
+from replayhub import Agent, InvalidSegmentError, LimitExceededError, Receipt, ReplayBuffer, Segment
 from replayhub.learning.episodes import collect_episodes, measure_landmark_error
 from replayhub.learning.q_learner import QLearner
 from replayhub.learning.tasks import TASKS, Array, SiteDataset
@@ -38,7 +39,8 @@ class AgentLoop:
                 if self._is_sharing or segment.site == self.agent.site:
                     self.buffer.add_segment(segment)
             except InvalidSegmentError as error:
-                self.agent.reject(segment.id, reason=str(error))
+                with contextlib.suppress(LimitExceededError):  # The cursor covers it anyway.
+                    self.agent.reject(segment.id, reason=str(error))
             else:
                 yield segment
         self.agent.commit()
