@@ -28,11 +28,6 @@ def run_seeds(caplog, violation_pattern, **parameters):
             raise
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K1: a hub drops records of an undialled peer")
-def test_promises_hold_under_lasting_one_way_cuts(caplog):
-    run_seeds(caplog, "with the one-way cuts", hub_count=2, has_one_way_cuts=True)
-
-
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K7: an uninformed hub ends the rollback check")
 def test_promises_hold_under_rollbacks_that_only_some_hubs_can_reveal(caplog):
     run_seeds(caplog, "^(P3|P5|R15): ", hub_count=3, has_partly_seen_rollbacks=True)

@@ -1,6 +1,5 @@
 """The status of a network shows its faults, and no others."""
 
-import asyncio
 from types import SimpleNamespace
 
 import pytest
@@ -8,16 +7,6 @@ import pytest
 from replayhub.client.health import collect_status
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, GetStatus
 from tests.harness import publish_saved, pull_segments
-from tests.harness.scripted_world import list_segment_ids
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stalled hub: it stays ready with an outdated catalog")
-def test_hub_with_a_stalled_disk_is_not_ready_while_it_lists_a_pruned_segment(world, monkeypatch):
-    segment_ids, stalled_hub = world.add_segments(1), world.hubs[2]
-    monkeypatch.setattr(stalled_hub.node.database.runner, "_run_blocking", lambda _function: asyncio.Event().wait())
-    world.apply_prune(segment_ids)
-    world.advance_time(70)
-    assert not (stalled_hub.node.is_ready and list_segment_ids(stalled_hub))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="OT11: a site without a valid report is not checked")

@@ -7,6 +7,7 @@ import pytest
 
 from replayhub.catalog.settings import SchemaPolicy
 from replayhub.errors import AuthenticationError, UnavailableError
+from replayhub.transport.messages.replication import ReadSmallReplicas
 from replayhub.transport.messages.safety import ListSchemas
 from replayhub.transport.tokens import hash_token
 from tests.harness import create_arrays, publish_saved, wait_until
@@ -27,25 +28,14 @@ def test_setting_that_a_hub_writes_after_its_removal_has_no_lasting_effect(world
     assert not world.call_node(world.site, ListSchemas()).is_required
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K14: a starting hub serves a removed hub")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K14: a cut-off hub serves a removed hub")
 @pytest.mark.parametrize("world", [4], indirect=True)
-def test_removed_hub_reads_no_segment_from_a_starting_hub(world):
-    [segment_id] = world.add_segments(1)
-    starting_hub = world.list_holders(segment_id)[-1]
-    removed_hub = next(hub for hub in world.hubs[1:] if hub is not starting_hub)
-    starting_hub.crash()
-    world.destroy_machine(removed_hub)
+def test_removed_hub_reads_no_segment_from_an_uninformed_hub(world):
+    segment_ids, (uninformed_hub, removed_hub) = world.add_segments(4), world.hubs[2:]
+    world.partition_machines(world.hubs[2:])
     world.remove_hub(removed_hub)
-    world.partition_machines([starting_hub])
-    starting_hub.start()
-    world.run_coroutine(world.wait_until(lambda: starting_hub.node))
-
-    async def request_segment():
-        async with world.create_channel(starting_hub, removed_hub.name).get_segment(segment_id):
-            pass
-
     with pytest.raises((AuthenticationError, UnavailableError)):
-        world.run_coroutine(request_segment())
+        world.call_node(uninformed_hub, ReadSmallReplicas(segment_ids), removed_hub.name)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K15: the outbox does not record a publication's token")

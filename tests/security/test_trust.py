@@ -3,15 +3,10 @@
 import pytest
 
 from replayhub.deployment.certificates import create_authority, issue_server_certificate
-from replayhub.errors import WaitTimeoutError
 from tests.harness import wait_until
 
-ONE_WAY_LINK_FAILURE = pytest.mark.xfail(
-    strict=True, raises=WaitTimeoutError, reason="K1: no site registers if only one of two hubs can dial the other"
-)
 
-
-@pytest.mark.parametrize("hub_count", [pytest.param(2, marks=ONE_WAY_LINK_FAILURE), 3])
+@pytest.mark.parametrize("hub_count", [2, 3])
 def test_site_ignores_the_root_certificates_of_its_host(create_network, tmp_path, hub_count):
     network, authority = create_network(hub_count, 1), create_authority("Public CA")
     hub, site = network.hubs[0], network.sites[0]

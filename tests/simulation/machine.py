@@ -15,9 +15,23 @@ from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.catalog.page_checksums import open_connection
 from replayhub.concurrency import defer_cancellation
 from replayhub.node.environment import Environment
+from replayhub.transport.messages.sync import HubSignature
 from tests.simulation.disk import FREE_BYTES, Disk, SimulatedVolume
 from tests.simulation.loop import Process
 from tests.simulation.network import SimulatedChannel
+
+
+class SimulatedSigner:
+    """A machine's URL stands for its certificate, and a message for its own signature."""
+
+    def __init__(self, name):
+        self._url = f"https://{name}"
+
+    def sign_message(self, message):
+        return HubSignature(self._url.encode(), message)
+
+    def verify_signature(self, signature, message, url):
+        return signature == HubSignature(url.encode(), message)
 
 
 class Machine:
@@ -149,6 +163,7 @@ class Machine:
             is_disk_stale=disk.is_stale,
             run_blocking=run_blocking,
             create_channel=functools.partial(SimulatedChannel, world, process, self.name),
+            signer=SimulatedSigner(self.name),
             get_wall_time=lambda: 1.8e9 + world.loop.time() + self.clock_offset,
             random=generator,
         )

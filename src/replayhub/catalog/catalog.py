@@ -11,6 +11,7 @@ import msgspec
 
 from replayhub.catalog import rows
 from replayhub.catalog.database import Database, Transaction
+from replayhub.catalog.merge_monitor import MergeMonitor
 from replayhub.catalog.records import Add, Dot, Kind, Run, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import Setting
 from replayhub.catalog.validation import validate_run
@@ -20,6 +21,7 @@ from replayhub.catalog.view import CatalogView, Totals
 class Catalog(CatalogView):
     def __init__(self, database: Database, initial_settings: Iterable[Setting] = ()) -> None:
         super().__init__(database, initial_settings)
+        self.merge_monitor = MergeMonitor()
         # Listeners maintain derived state in the transaction in which records take effect. They must be idempotent.
         self.add_listeners: list[Callable[[Transaction, list[Add]], None]] = []
         self.prune_listeners: list[Callable[[Transaction, list[str]], None]] = []
@@ -84,7 +86,8 @@ class Catalog(CatalogView):
         for run in runs:
             validate_run(run)
         if any(run.last_sequence > self.vector.heads.get(run.stream, 0) for run in runs):
-            await self.database.write(write_records)
+            with self.merge_monitor.observe_merge():
+                await self.database.write(write_records)
 
     async def restore_records(self, bodies: rows.Bodies) -> None:
         """Rewrite records that are already under the vector, together with their index entries and effects."""

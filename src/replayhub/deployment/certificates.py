@@ -30,7 +30,7 @@ class KeyPair(NamedTuple):
 class ServerCredentials(NamedTuple):
     chain_pem: str  # The server's certificate, then its issuer's.
     key_pem: str
-    issuer_key_pem: str
+    issuer_key_pem: str  # The key, then its certificate, so that a hub can sign whatever its `tls.pem` holds.
 
 
 def create_authority(name: str) -> KeyPair:
@@ -42,13 +42,15 @@ def create_authority(name: str) -> KeyPair:
 def create_constrained_issuer(authority: KeyPair, hosts: list[str]) -> KeyPair:
     """Return an intermediate authority that can certify only `hosts`, so that a hub can renew its own certificate."""
     key = ec.generate_private_key(ec.SECP256R1())
-    subtrees = [
-        x509.IPAddress(ipaddress.ip_network(name.value)) if isinstance(name, x509.IPAddress) else name
-        for name in map(_create_host_name, dict.fromkeys(hosts))
-    ]
+    subtrees = list(map(create_host_constraint, dict.fromkeys(hosts)))
     builder = _create_builder(_create_name("replayhub hub issuer"), key.public_key(), is_authority=True)
     builder = builder.add_extension(x509.NameConstraints(subtrees, None), critical=True)
     return KeyPair(_sign_certificate(builder, _get_subject(authority), authority.key_pem), _encode_key(key))
+
+
+def create_host_constraint(host: str) -> x509.GeneralName:
+    name = _create_host_name(host)
+    return x509.IPAddress(ipaddress.ip_network(name.value)) if isinstance(name, x509.IPAddress) else name
 
 
 def issue_server_certificate(issuer: KeyPair, name: str, hosts: list[str]) -> ServerCredentials:
@@ -56,7 +58,8 @@ def issue_server_certificate(issuer: KeyPair, name: str, hosts: list[str]) -> Se
     builder = _create_builder(_create_name(name), key.public_key(), is_authority=False)
     builder = _add_server_extensions(builder, map(_create_host_name, dict.fromkeys(hosts)))
     certificate_pem = _sign_certificate(builder, _get_subject(issuer), issuer.key_pem)
-    return ServerCredentials(certificate_pem + issuer.certificate_pem, _encode_key(key), issuer.key_pem)
+    issuer_key_pem = issuer.key_pem + issuer.certificate_pem
+    return ServerCredentials(certificate_pem + issuer.certificate_pem, _encode_key(key), issuer_key_pem)
 
 
 def renew_server_certificate(chain_pem: str, issuer_key_pem: str, hosts: list[str] | None = None) -> str:

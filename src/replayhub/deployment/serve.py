@@ -28,6 +28,7 @@ from replayhub.deployment import renewal
 from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, NodeIdentity, SiteConfig
 from replayhub.deployment.hub_client import HubDialer, create_hub_client
+from replayhub.deployment.hub_signer import IssuerSigner
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.deployment.malloc import configure_malloc
 from replayhub.deployment.owner_inference import OwnerInference
@@ -236,6 +237,7 @@ class _NodeProcess:
                 is_disk_stale=data.marker.is_stale(database.commit_count),
                 run_blocking=run_in_thread,
                 create_channel=self._dialer.create_channel,
+                signer=IssuerSigner(self._directory),
                 get_wall_time=time.time,
                 random=random.SystemRandom(),
             )

@@ -60,6 +60,7 @@ HUBS: tuple[Role, ...] = ("hub",)
 SITES: tuple[Role, ...] = ("site",)
 INVITEES: tuple[Role, ...] = ("invitee",)
 OPERATORS: tuple[Role, ...] = ("operator",)
+STALL_CHECK_INTERVAL_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,7 @@ class Hub(Node):
     def __init__(self, environment: Environment, options: HubOptions) -> None:
         super().__init__(environment, options.name, options.initial_settings)
         self.options = options
+        self._catalog_stall: str | None = None
         self.authenticator = Authenticator(
             self.catalog.settings, environment.get_wall_time, accept_expired_tokens=options.accept_expired_tokens
         )
@@ -178,6 +180,7 @@ class Hub(Node):
             self.scheduler.grant_turns(),
             repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
             repeat_forever(self.readiness.complete_recovery),
+            repeat_forever(self._detect_catalog_stall, STALL_CHECK_INTERVAL_SECONDS),
             repeat_forever(self.access.announce_start),
             repeat_step("deletion of pruned replicas", self.replicas.delete_pruned),
             repeat_step("scrub", self.scrubber.advance_pass),
@@ -199,11 +202,24 @@ class Hub(Node):
         return self.authenticator.authenticate(token)
 
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
+        if isinstance(request, sync.GetRecords | replication.ReadSmallReplicas):
+            await self.sync.check_peer_access(principal)
         with act_for_principal(principal):
             return await super().handle_request(principal, request)
 
     def get_not_ready_reason(self) -> str | None:
-        return self.readiness.get_not_ready_reason()
+        return self._catalog_stall or self.readiness.get_not_ready_reason()
+
+    async def _detect_catalog_stall(self) -> None:
+        """A hub that cannot commit misses adds and prunes although it is connected (P4)."""
+        stall = None
+        if self.database.runner.get_backlog_seconds() > DISK_STALL_SECONDS:
+            stall = f"has waited over {DISK_STALL_SECONDS:.0f} s for the disk of its catalog"
+        elif self.catalog.merge_monitor.get_failure_seconds() > DISK_STALL_SECONDS:
+            stall = "cannot store new records, because the disk of its catalog is full"
+        if stall != self._catalog_stall:
+            self._catalog_stall = stall
+            self.links.changed.notify()
 
     def _check_writable(self) -> None:
         if self.follower.is_sealed:
@@ -240,7 +256,7 @@ class Hub(Node):
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         if upload.is_replica:
             principal.require_role("hub")
-            self.sync.check_synced()
+            await self.sync.check_peer_access(principal)
             async with self.second_copy_pool.admit(principal.name):
                 with self.scheduler.prioritize_upload():
                     return await self.uploads.store_second_copy(upload, chunks)
@@ -261,6 +277,7 @@ class Hub(Node):
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
         if not is_peer:
             self.check_ready()
+        await self.sync.check_peer_access(principal)
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
         opening = self.open_segment_file(segment_id, may_fetch=not is_peer, may_relay=principal.role == "site")

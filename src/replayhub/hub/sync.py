@@ -10,6 +10,7 @@ from replayhub.catalog.validation import validate_run
 from replayhub.catalog.vectors import Heads, covers
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
 from replayhub.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
+from replayhub.hub.peer_trust import PeerTrust, repeats_nonce
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
@@ -23,14 +24,8 @@ POLL_ID_LIMIT = 128
 BACKLOG_TAKEOVER_SECONDS = 2.0
 
 
-def _select_authorized_runs(link: HubLink, request: Sync) -> list[Run]:
-    """A token alone supplies no setting or prune: it may belong to a hub whose removal has not arrived yet.
-
-    `link.remote_session` is a nonce that this hub received from the member's address, under its certificate. A sender
-    that repeats it is that process.
-    """
-    if link.remote_session and request.sender_session == link.remote_session:
-        return request.runs
+def _select_adds(request: Sync) -> list[Run]:
+    """A token alone supplies no setting or prune: it may belong to a hub whose removal has not arrived yet."""
     if any(get_kind(run.stream) == Kind.PRUNE for run in request.runs):
         return []  # R9: the adds may have gaps that only these prunes explain.
     return [run for run in request.runs if get_kind(run.stream) == Kind.ADD]
@@ -42,6 +37,7 @@ class HubSync:
         self._node = node
         self._catalog = node.catalog
         self._get_state = get_state
+        self._trust = node.follower.peer_checks = PeerTrust(node.name, node.links, node.environment.signer)
         self._last_poll_times: dict[str, float] = {}
         self._backlog_link: HubLink | None = None
         self._backlog_request_time = 0.0
@@ -66,6 +62,12 @@ class HubSync:
             raise UnavailableError(
                 f"Hub {self._node.name} is starting, and has not yet synced with another hub. Nothing was changed."
             )
+
+    async def check_peer_access(self, principal: Principal) -> None:
+        """A hub's token reads and stores segments only once this hub could have learned of its removal."""
+        if principal.role == "hub":
+            self.check_synced()
+            await self._trust.check_membership(principal.name)
 
     def _is_polling(self, link: HubLink) -> bool:
         return get_time() - self._last_poll_times.get(link.name, -math.inf) < PEER_SILENCE_SECONDS
@@ -92,25 +94,42 @@ class HubSync:
     async def _answer_peer(self, link: HubLink, request: Sync) -> SyncResponse:
         if request.sender is None or request.sender.name != link.name:
             raise InvalidRequestError(f"A sync request with the token of {link.name} must name it as its sender.")
+        if request.session:  # A first request must not wait: its sender's own check waits for the response.
+            await self._trust.check_membership(link.name)
         link.observe_state(request.sender)
         self._last_poll_times[link.name] = get_time()
         session = link.session
         heads = self._catalog.vector.expand(request.summary)
         link.heads = link.heads if heads is None else heads
+        is_verified = self._trust.is_verified(link, request)
         if request.session != session:
             # R12: whatever an earlier process of this peer sent is either committed now or will be ignored.
             await self._node.database.wait_for_writes()
-        elif self.has_synced() and not self._node.follower.is_sealed:
-            for run in request.runs:
-                validate_run(run)
-            await self._catalog.merge_runs(_select_authorized_runs(link, request))
-        await self._catalog.confirm_pending(request.summary.heads)
-        if heads is not None:
-            await self._wait_for_records(heads, request.wait_seconds)
-        response = self._create_response(self.get_stored_heads(), heads, request.id_limit)
+        elif is_verified or self.has_synced():
+            await self._merge_pushed_runs(request, heads, is_verified=is_verified)
+        elif request.id_limit:
+            self.check_synced()  # The sender has not signed the nonce. It would repeat an incomplete exchange at once.
+        id_limit = 0  # Until this hub has synced, a token alone gets the vector and the nonce to sign, but no record.
+        if is_verified or self.has_synced():
+            id_limit = request.id_limit
+            await self._catalog.confirm_pending(request.summary.heads)
+            if heads is not None:
+                await self._wait_for_records(heads, request.wait_seconds)
+        response = self._create_response(self.get_stored_heads(), heads, id_limit)
         response.summary = self._catalog.vector.summarize(in_full=request.summary.remainder_hash is None)
         response.session = session
+        response.needs_signature = not repeats_nonce(link, request)
+        response.removed_hubs = self._catalog.settings.list_removed_hub_names()
         return response
+
+    async def _merge_pushed_runs(self, request: Sync, peer_heads: Heads | None, *, is_verified: bool) -> None:
+        if self._node.follower.is_sealed:
+            return
+        for run in request.runs:
+            validate_run(run)
+        await self._catalog.merge_runs(request.runs if is_verified else _select_adds(request))
+        if is_verified and peer_heads is not None and covers(self._catalog.vector.heads, peer_heads):
+            self._has_synced = True  # It has every withdrawal in effect at that peer, as if it had dialled it.
 
     async def _wait_for_records(self, peer_heads: Heads, wait_seconds: float) -> None:
         """Wait until the peer lacks a record. Relayed records are batched, since their origin sends them too."""

@@ -3,11 +3,21 @@
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Protocol
 
 from replayhub.catalog.database import Database
 from replayhub.concurrency import BlockingRunner
 from replayhub.store.volume import Volume
+from replayhub.transport.messages.sync import HubSignature
 from replayhub.transport.service import Channel
+
+
+class HubSigner(Protocol):
+    def sign_message(self, message: bytes) -> HubSignature | None:
+        """Sign with this hub's key. Return None if that key is unusable."""
+
+    def verify_signature(self, signature: HubSignature, message: bytes, url: str) -> bool:
+        """Return whether `message` was signed with a key that the network's CA has certified for the host of `url`."""
 
 
 @dataclass(frozen=True)
@@ -19,6 +29,7 @@ class Environment:
     is_disk_stale: bool  # The data directory is empty, damaged or restored from a copy.
     run_blocking: BlockingRunner
     create_channel: Callable[[str], Channel]  # To the hub at a URL, with this node's token.
+    signer: HubSigner
     get_wall_time: Callable[[], float]  # For display and for ordering by age. Never for safety (R3).
     random: random.Random
 

@@ -9,14 +9,14 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import Awaitable, Callable, Sequence
-from typing import NoReturn
+from typing import NoReturn, Protocol
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Run
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ConfigurationError, ReplayHubError, UnreachableError
 from replayhub.node.links import CompletedSync, HubLink
-from replayhub.transport.messages.sync import HubState, Ping, Sync
+from replayhub.transport.messages.sync import HubSignature, HubState, Ping, Sync, SyncResponse
 
 POLL_SECONDS = 1.0
 RESPONSE_TIMEOUT_SECONDS = 1.5
@@ -27,11 +27,23 @@ SYNC_ID_LIMIT = 4096
 EXCHANGES_PER_ROUND_TRIP_SAMPLE = 32
 
 
+class PeerChecks(Protocol):
+    """What a hub adds to each exchange. See `hub/peer_trust.py`."""
+
+    def sign_session(self, link: HubLink) -> HubSignature | None: ...
+
+    def record_removals(self, link: HubLink, removed_names: list[str]) -> None: ...
+
+    async def check_membership(self, hub_name: str) -> None: ...
+
+
 class CatalogFollower:
     def __init__(
         self, catalog: Catalog, get_own_state: Callable[[], HubState | None], get_wall_time: Callable[[], float]
     ) -> None:
         self.is_sealed = False  # R13: a drained hub takes no more records, so it is never a new record's second copy.
+        self.peer_checks: PeerChecks | None = None
+        self._needs_signature: dict[str, bool] = {}
         self._catalog = catalog
         self._get_own_state = get_own_state
         self._get_wall_time = get_wall_time
@@ -78,14 +90,16 @@ class CatalogFollower:
             sender=self._get_own_state(),
             runs=list(runs),
             session=link.remote_session,
-            sender_session=session if runs else 0,
         )
         start_time = get_time()
-        response = await link.channel.call(request, wait_seconds + self._get_timeout(link))
+        response = await self._send_request(link, request)
         if not wait_seconds:
             link.round_trip_samples.append(get_time() - start_time)
         if response.hub.name != link.name:
             raise ConfigurationError(f"{link.url} should be hub {link.name}, but hub {response.hub.name} answered.")
+        if self.peer_checks:
+            self.peer_checks.record_removals(link, response.removed_hubs)
+            await self.peer_checks.check_membership(link.name)
         if link.session != session:
             return False  # R12: the response may be from a process whose disk has been replaced since.
         link.observe_state(response.hub)
@@ -103,6 +117,20 @@ class CatalogFollower:
             await self._catalog.confirm_pending(response.summary.heads)
         link.record_success()
         return response.is_complete
+
+    async def _send_request(self, link: HubLink, request: Sync) -> SyncResponse:
+        if self.peer_checks:
+            request.sender_session = link.session
+            if self._needs_signature.get(link.name):
+                request.signature = self.peer_checks.sign_session(link)
+        try:
+            response = await link.channel.call(request, request.wait_seconds + self._get_timeout(link))
+        except ReplayHubError:
+            if self.peer_checks:
+                self.peer_checks.record_removals(link, [])
+            raise
+        self._needs_signature[link.name] = response.needs_signature
+        return response
 
 
 async def _wait_until_reachable(link: HubLink, is_saturated: Callable[[], bool]) -> None:

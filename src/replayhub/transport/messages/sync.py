@@ -34,6 +34,11 @@ class HubState(msgspec.Struct, frozen=True):
     lost_count: Count = 0  # The lost ones among those.
 
 
+class HubSignature(msgspec.Struct, frozen=True, array_like=True):
+    certificate: Annotated[bytes, msgspec.Meta(max_length=4096)]  # Of the signing key, as DER.
+    value: Annotated[bytes, msgspec.Meta(max_length=256)]
+
+
 class SyncResponse(msgspec.Struct, omit_defaults=True):
     hub: HubState
     runs: list[Run] = []
@@ -42,6 +47,8 @@ class SyncResponse(msgspec.Struct, omit_defaults=True):
     pending_heads: Heads = {}
     summary: VectorSummary | None = None  # Sent to hubs only.
     session: int = 0
+    needs_signature: bool = False  # This hub has not dialled the requester's process. Sent to hubs only.
+    removed_hubs: list[str] = []  # Sent to hubs only.
 
 
 class Sync(Request[SyncResponse], omit_defaults=True):
@@ -56,7 +63,8 @@ class Sync(Request[SyncResponse], omit_defaults=True):
     sender: HubState | None = None
     runs: list[Run] = []
     session: int = 0  # From the last response. Without it, `runs` is ignored.
-    sender_session: int = 0  # From the sender's own responses to this hub. Settings and prunes in `runs` require it.
+    sender_session: int = 0  # From the sender's own responses to this hub.
+    signature: HubSignature | None = None  # Of `session`. Settings and prunes in `runs` need it or `sender_session`.
 
 
 class Ping(Request[Empty]):

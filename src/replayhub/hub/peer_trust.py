@@ -1,0 +1,64 @@
+"""What a hub believes of a peer beyond its token, which may belong to a hub whose removal has not arrived yet."""
+
+import msgspec
+
+from replayhub.concurrency import get_time
+from replayhub.errors import UnavailableError
+from replayhub.node.environment import HubSigner
+from replayhub.node.links import HubLink, HubLinks
+from replayhub.transport.messages.sync import HubSignature, Sync
+
+FIRST_RESPONSES_TIMEOUT_SECONDS = 1.0
+
+
+def _encode_challenge(sender_name: str, receiver_name: str, session: int) -> bytes:
+    return msgspec.msgpack.encode(["replayhub sync session", sender_name, receiver_name, session])
+
+
+def repeats_nonce(link: HubLink, request: Sync) -> bool:
+    """`link.remote_session` came from the member's address under its certificate, so only that process knows it."""
+    return bool(link.remote_session) and request.sender_session == link.remote_session
+
+
+class PeerTrust:
+    def __init__(self, own_name: str, links: HubLinks, signer: HubSigner) -> None:
+        self._own_name = own_name
+        self._links = links
+        self._signer = signer
+        self._reported_removals: dict[HubLink, list[str]] = {}
+        self._first_responses_deadline: float | None = None
+
+    def sign_session(self, link: HubLink) -> HubSignature | None:
+        return self._signer.sign_message(_encode_challenge(self._own_name, link.name, link.remote_session))
+
+    def is_verified(self, link: HubLink, request: Sync) -> bool:
+        """Return whether the sender of `request` holds a key that the network's CA has certified for `link.url`.
+
+        Each proof contains a nonce that ends with either process, so none can be replayed later.
+        """
+        if request.session != link.session:
+            return False
+        if repeats_nonce(link, request):
+            return True
+        challenge = _encode_challenge(link.name, self._own_name, link.session)
+        return request.signature is not None and self._signer.verify_signature(request.signature, challenge, link.url)
+
+    def record_removals(self, link: HubLink, removed_names: list[str]) -> None:
+        """Store the outcome of an exchange with `link`. A failed one reports no names, so no report outlives a hub."""
+        if self._reported_removals.get(link) != removed_names:
+            self._reported_removals[link] = removed_names
+            self._links.changed.notify()
+
+    async def check_membership(self, hub_name: str) -> None:
+        """Refuse a hub that a peer has removed. At a start, wait for the others: the removed one may answer first.
+
+        A report only delays the exchange with `hub_name`. The member list still changes by records alone.
+        """
+        others = [link for link in self._links if link.name != hub_name]
+        if self._first_responses_deadline is None:
+            self._first_responses_deadline = get_time() + FIRST_RESPONSES_TIMEOUT_SECONDS
+        if (timeout_seconds := self._first_responses_deadline - get_time()) > 0:
+            await self._links.changed.wait_until(lambda: self._reported_removals.keys() >= set(others), timeout_seconds)
+        for link in self._links:
+            if hub_name in self._reported_removals.get(link, ()):
+                raise UnavailableError(f"Hub {link.name} reports that hub {hub_name} was removed from the network.")

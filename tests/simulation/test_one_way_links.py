@@ -1,0 +1,36 @@
+"""Records and second copies cross a link on which only one hub can dial."""
+
+import logging
+
+import pytest
+
+from replayhub.catalog.settings import SchemaPolicy
+from replayhub.transport.messages.safety import ListSchemas
+from tests.harness.scripted_world import list_segment_ids
+from tests.simulation.world import run_simulation
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+@pytest.mark.parametrize("seed", range(30))
+def test_promises_hold_under_lasting_one_way_cuts(caplog, seed):
+    caplog.set_level(logging.CRITICAL)
+    run_simulation(seed, site_count=2, storage_cap=None, hub_count=2, has_one_way_cuts=True)
+
+
+@pytest.mark.parametrize("world", [2], indirect=True)
+@pytest.mark.parametrize("restarted_indexes", [[0], [1], [0, 1]])
+def test_changes_take_effect_after_a_restart(world, restarted_indexes):
+    pruned_ids, (dialler, listener) = world.add_segments(1), world.hubs
+    world.network.refused_pairs.add((listener.name, dialler.name))
+    for index in restarted_indexes:
+        world.hubs[index].crash()
+        world.hubs[index].start()
+    world.advance_time(10)
+    world.apply_prune(pruned_ids)
+    upload = world.create_upload(100)
+    world.run_coroutine(world.publish_segment(upload))
+    world.advance_time(10)
+    assert [list_segment_ids(machine) for machine in world.machines.values()] == [{upload.id}] * 3
+    world.publish_setting(dialler, SchemaPolicy(name="policy", is_required=True))
+    world.advance_time(5)
+    assert world.call_node(world.site, ListSchemas()).is_required

@@ -1,0 +1,40 @@
+"""A hub that cannot commit to its catalog stops answering clients from it."""
+
+import asyncio
+
+import apsw
+import pytest
+
+from replayhub.errors import UnavailableError
+from replayhub.transport.messages.status import ListSegments
+from tests.harness.scripted_world import list_segment_ids
+
+
+def test_hub_with_a_stalled_disk_is_not_ready_while_it_lists_a_pruned_segment(world, monkeypatch):
+    segment_ids, stalled_hub = world.add_segments(1), world.hubs[2]
+    monkeypatch.setattr(stalled_hub.node.database.runner, "_run_blocking", lambda _function: asyncio.Event().wait())
+    world.apply_prune(segment_ids)
+    world.advance_time(70)
+    assert not (stalled_hub.node.is_ready and list_segment_ids(stalled_hub))
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_hub_refuses_listings_until_it_can_commit_again(world, monkeypatch, is_full):
+    pruned_id, live_id = world.add_segments(2)
+    hub, repair_time = world.hubs[2], world.loop.time() + 100
+    run_blocking = hub.node.database.runner._run_blocking
+
+    async def run_with_fault(function):
+        if is_full and world.loop.time() < repair_time:
+            raise apsw.FullError("The simulated disk is full.")
+        await asyncio.sleep(repair_time - world.loop.time())
+        return await run_blocking(function)
+
+    monkeypatch.setattr(hub.node.database.runner, "_run_blocking", run_with_fault)
+    world.apply_prune([pruned_id])
+    for _ in range(2):
+        world.advance_time(40)
+        with pytest.raises(UnavailableError, match="disk of its catalog"):
+            world.call_node(hub, ListSegments())
+    world.advance_time(20)
+    assert [segment.id for segment in world.call_node(hub, ListSegments()).segments] == [live_id]
