@@ -9,7 +9,10 @@ import pytest
 
 from replayhub.site import pull_scan
 from replayhub.transport.messages.agent import OpenAgent, Pull
+from replayhub.transport.messages.base import Upload
+from tests.harness import create_segment
 from tests.harness.scripted_world import list_segment_ids, run_script
+from tests.simulation.agent import AGENT_TOKEN
 
 SEGMENT_BYTES = 930
 
@@ -143,3 +146,22 @@ def test_filters_by_task_and_site_hand_over_each_segment_once():
         assert await learner.pull_ids() == [ids["liver", 2]]
 
     run_script(run_scenario, site_count=3)
+
+
+def test_site_prefetches_while_an_agent_publishes_slowly():
+    async def run_scenario(world):
+        async def send_slowly():
+            for offset in range(0, segment.size, 50_000):
+                yield data[offset : offset + 50_000]
+                await asyncio.sleep(1)
+
+        site, segment = world.sites[0], create_segment(4_000_000)
+        upload, data = Upload(segment.id, segment.size, "producer"), b"".join(segment.buffers)
+        site.node.outbox.capacity_bytes = segment.size
+        site.process.start_task(site.node.put_segment(site.node.authenticate(AGENT_TOKEN), upload, send_slowly()))
+        await asyncio.sleep(10)
+        segment_id = await save_segment(world)
+        await asyncio.sleep(30)
+        return segment_id in site.node.cache
+
+    assert run_script(run_scenario)

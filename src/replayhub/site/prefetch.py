@@ -21,6 +21,7 @@ from replayhub.site.outbox import Outbox
 logger = logging.getLogger(__name__)
 
 DEMAND_CONCURRENCY = 4
+RETRY_CONCURRENCY = DEMAND_CONCURRENCY - 1  # Retries that wait for a timeout leave a worker for the other segments.
 PREFETCH_CONCURRENCY = 3  # More would delay the oldest segment, which a round needs first.
 MAX_GROUP_LENGTH = 1024
 SCAN_BATCH_SIZE = 1024
@@ -47,6 +48,8 @@ class Prefetcher:
         tasks: Sequence[str] | None,
     ) -> None:
         self.fetched_positions = BitMap64()  # A hint at what the cache holds, with which a pull finds it first.
+        self.failed_positions = BitMap64()  # Their latest download failed, so a pull requests them after the others.
+        self.deferred_positions = BitMap64()  # Those that failed in the present pass over `failed_positions`.
         self.download_ended = Signal()
         self.queue: BalancedQueue[Job] = BalancedQueue(MAX_GROUP_LENGTH)
         self._node = node
@@ -57,7 +60,7 @@ class Prefetcher:
         self._outbox = outbox
         self._tasks = tasks
         self._demands: dict[str, list[Job]] = {}  # By agent, in round-robin order.
-        self._active_demands: set[str] = set()
+        self._active_demands: dict[str, Job] = {}
         self._retry_times: dict[str, float] = {}
         self._scanned: BitMap64 | None = None
         self._queued = Signal()
@@ -98,18 +101,24 @@ class Prefetcher:
 
     async def serve_demand(self, has_slow_upload: Callable[[float], bool]) -> None:
         """Download for a pull. A slow download waits for the uploads of its round; later ones cannot starve it."""
-        await self._queued.wait_until(lambda: self._demands)
-        job, *other_jobs = self._demands.pop(agent_name := next(iter(self._demands)))
+        while (agent_name := self._find_next_agent()) is None:
+            await self._queued.wait()
+        job, *other_jobs = self._demands.pop(agent_name)
         self.request_downloads(agent_name, other_jobs)
         if (segment_id := job.add.id) in self._active_demands:
             return
-        self._active_demands.add(segment_id)
+        self._active_demands[segment_id] = job
         is_slow = self._node.throughput.estimate_seconds(job.add.size) > SLOW_TRANSFER_SECONDS
         max_start_time = get_time() + SLOW_TRANSFER_SECONDS
         try:
             await self._download(job, lambda: is_slow and has_slow_upload(max_start_time))
         finally:
-            self._active_demands.remove(segment_id)
+            del self._active_demands[segment_id]
+            self._queued.notify()
+
+    def _find_next_agent(self) -> str | None:
+        may_retry = sum(job.attempt_count > 0 for job in self._active_demands.values()) < RETRY_CONCURRENCY
+        return next((name for name, jobs in self._demands.items() if may_retry or not jobs[0].attempt_count), None)
 
     async def prefetch_next(self, has_slow_upload: Callable[[float], bool]) -> None:
         await self._queued.wait_until(lambda: self.queue)
@@ -135,9 +144,14 @@ class Prefetcher:
             now = get_time()
             self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
             self._retry_times[segment_id] = now + RETRY_SECONDS
+            self.fetched_positions.discard(job.position)
+            self.failed_positions.add(job.position)
+            self.deferred_positions.add(job.position)
             return not isinstance(error, UnavailableError)
         else:
             self.fetched_positions.add(job.position)
+            self.failed_positions.discard(job.position)
+            self.deferred_positions.discard(job.position)
             return True
         finally:
             self.download_ended.notify()

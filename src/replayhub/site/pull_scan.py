@@ -3,7 +3,8 @@
 import heapq
 import itertools
 import math
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 from replayhub.catalog.bitmap import BitMap64
@@ -28,6 +29,7 @@ EXACT_PENDING_COUNT = 10_000
 class Candidate(NamedTuple):
     add: Add
     adds: dict[int, Add]  # All adds of the segment, by position.
+    is_retry: bool  # Its latest download had failed when it entered the window.
 
     @property
     def positions(self) -> list[int]:
@@ -64,7 +66,11 @@ class PullScan:
         self._arrived = self._listed - previous._listed if previous else self._listed  # Since the previous pull.
         self._unexamined = self._listed - cursor.delivered.get_covered(pull_filter)
         self._window: dict[str, Candidate] = {}  # In delivery order.
-        self._deferred = BitMap64()  # R17: their download failed. They wait here, so that they block nothing else.
+        # R17: their download failed. They wait here, also across pulls, until the other failed ones had their retry.
+        self._deferred = self._unexamined & prefetcher.deferred_positions
+        self._unexamined -= self._deferred
+        self._overtaken_count = 0  # The candidates whose share of the latest batch went to later, cached ones.
+        self.retry_deferred()
 
     @property
     def is_finished(self) -> bool:
@@ -82,18 +88,24 @@ class PullScan:
 
     def examine_next(self, cursor: Cursor) -> bool:
         """Move a bounded number of positions into the window. Return False if there was nothing to do."""
-        positions = BitMap64()
-        if not self._is_newest_first:
-            positions = _take_oldest(self._unexamined & self._prefetcher.fetched_positions)
-        if not positions and len(self._window) < WINDOW_SIZE // 2:
-            positions = self._take_newest() if self._is_newest_first else _take_oldest(self._unexamined)
+        fetched = BitMap64() if self._is_newest_first else self._unexamined & self._prefetcher.fetched_positions
+        failed = self._unexamined & self._prefetcher.failed_positions
+        positions = _take_oldest(fetched)
+        # Untried and failed segments each have a share of the window, so that no kind can keep another out of it.
+        counts = Counter(
+            item.is_retry for key, item in self._window.items() if self._is_newest_first or key not in self._cache
+        )
+        for is_retry, group in (False, self._unexamined - fetched - failed), (True, failed):
+            if counts[is_retry] < WINDOW_SIZE // 2:
+                positions |= self._take_newest(group) if self._is_newest_first else _take_oldest(group)
         if not positions:
             return False
         candidates, skipped = self._classify_positions(cursor, positions)
         self.skipped |= skipped
         self._unexamined -= skipped
         for segment_id, candidate in candidates.items():
-            if len(self._window) < WINDOW_SIZE or self._is_newest_first or segment_id in self._cache:
+            is_evicted = segment_id not in self._cache and any(position in fetched for position in candidate.adds)
+            if len(self._window) < WINDOW_SIZE or not is_evicted:
                 self._window[segment_id] = candidate
                 self._unexamined -= BitMap64(candidate.positions)
             else:
@@ -106,18 +118,18 @@ class PullScan:
         }
         return True
 
-    def _take_newest(self) -> BitMap64:
+    def _take_newest(self, positions: BitMap64) -> BitMap64:
         """Merge the ends of all streams by time."""
 
         def generate_descending(indexes: range) -> Iterator[tuple[float, int]]:
             page_size = 1  # Most streams are old, and supply nothing.
             while indexes:
-                page = [self._unexamined[index] for index in indexes[-page_size:]]
+                page = [positions[index] for index in indexes[-page_size:]]
                 adds = self._catalog.read_adds(page)
                 yield from ((adds[item].time if item in adds else math.inf, item) for item in reversed(page))
                 indexes, page_size = indexes[:-page_size], 2 * page_size
 
-        streams = map(generate_descending, _split_by_stream(self._unexamined))
+        streams = map(generate_descending, _split_by_stream(positions))
         newest = itertools.islice(heapq.merge(*streams, reverse=True), WINDOW_SIZE)
         return BitMap64([position for _, position in newest])
 
@@ -131,18 +143,21 @@ class PullScan:
         candidates = {}
         for segment_id in self._needs.select_needed(cursor, adds_by_id):
             first_add = min(filter(self.filter.matches, adds_by_id[segment_id].values()), key=lambda add: add.time)
-            candidates[segment_id] = Candidate(first_add, adds_by_id[segment_id])
+            is_retry = any(position in self._prefetcher.failed_positions for position in adds_by_id[segment_id])
+            candidates[segment_id] = Candidate(first_add, adds_by_id[segment_id], is_retry)
         needed = BitMap64([position for candidate in candidates.values() for position in candidate.positions])
         return candidates, positions - needed
 
     def list_ready(self, limit: int) -> dict[str, Candidate]:
         """Return the first candidates whose verified bytes are cached. A pruned segment never is (R8)."""
         select = itertools.takewhile if self._is_newest_first else filter  # Old cached segments must not overtake.
-        ready = select(lambda item: self._cache.is_ready(item[0]), self._window.items())
+        items = ((key, item) for key, item in self._window.items() if not item.is_retry or self._cache.is_ready(key))
+        ready = select(lambda item: self._cache.is_ready(item[0]), items)
         return dict(itertools.islice(ready, limit))
 
-    def mark_delivered(self, segment_ids: Iterable[str]) -> None:
+    def mark_delivered(self, segment_ids: Collection[str]) -> None:
         self.skipped = BitMap64()
+        self._overtaken_count = sum(key not in segment_ids for key in itertools.islice(self._window, len(segment_ids)))
         for segment_id in segment_ids:
             self._round_robin.record_delivery(self._window.pop(segment_id).add)
 
@@ -152,19 +167,30 @@ class PullScan:
             self.lost.add(self._window.pop(segment_id).positions[0])
         for segment_id in list(filter(self._prefetcher.has_failed_recently, self._window)):
             self._deferred.update(self._window.pop(segment_id).positions)
-        jobs, remaining_bytes = [], self._cache.get_capacity_bytes() * LOOKAHEAD_CACHE_FRACTION
-        upcoming = itertools.islice(self._window.items(), limit if self._is_newest_first else None)
-        uncached = (candidate for key, candidate in upcoming if not self._cache.is_ready(key))
-        for candidate in itertools.islice(uncached, min(limit, MAX_LOOKAHEAD_COUNT)):
-            jobs.append(Job(candidate.positions[0], candidate.add))
+        jobs, remaining_bytes = [], self._cache.get_usable_bytes() * LOOKAHEAD_CACHE_FRACTION
+        # Overtaken candidates are downloaded for the next pull, or cached ones could fill every batch.
+        for candidate in self._generate_uncached(limit + self._overtaken_count):
+            jobs.append(Job(candidate.positions[0], candidate.add, attempt_count=int(candidate.is_retry)))
             remaining_bytes -= candidate.add.size
             if remaining_bytes <= 0:
                 break
         self._prefetcher.request_downloads(self._agent_name, jobs)
 
+    def _generate_uncached(self, limit: int) -> Iterator[Candidate]:
+        """Yield up to `limit` candidates that need a download, and then as many whose download has failed before."""
+        for is_retry in False, True:
+            group = (item for item in self._window.values() if item.is_retry == is_retry)
+            upcoming = itertools.islice(group, limit if self._is_newest_first else None)
+            uncached = (item for item in upcoming if not self._cache.is_ready(item.add.id))
+            yield from itertools.islice(uncached, min(limit, MAX_LOOKAHEAD_COUNT))
+
     def retry_deferred(self) -> None:
-        if not self._unexamined:
-            self._unexamined, self._deferred = self._deferred, BitMap64()
+        """Start the next pass over the failed segments, unless the present one has some left."""
+        has_retries = any(item.is_retry and key not in self._cache for key, item in self._window.items())
+        if not (has_retries or self._unexamined.intersect(self._prefetcher.failed_positions)):
+            self._prefetcher.deferred_positions -= self._deferred
+            self._unexamined |= self._deferred
+            self._deferred = BitMap64()
 
     def count_pending(self, cursor: Cursor) -> int:
         positions = self._get_remaining() | self.lost

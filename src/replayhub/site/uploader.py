@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import AsyncGenerator, Iterator
 
-from replayhub.concurrency import get_time
+from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
@@ -51,12 +51,13 @@ class Uploader:
         self._throughput = ThroughputMonitor(prior=node.throughput)  # The uplink may be slower than the downlink.
         self._active_ids: set[str] = set()
         self._start_times: dict[str, float] = {}
+        self._arriving_ids: set[str] = set()  # Their uploads are as slow as their agents, whatever the link's speed.
         self._retries = RetrySchedule(node.environment.random)
         self._consecutive_failure_count = 0  # Of first attempts with an intact file.
 
     def has_slow_upload(self, max_start_time: float) -> bool:
         max_start_time = min(max_start_time, get_time() - SLOW_TRANSFER_SECONDS)
-        return any(start_time < max_start_time for start_time in self._start_times.values())
+        return any(time < max_start_time and key not in self._arriving_ids for key, time in self._start_times.items())
 
     def has_usable_hub(self) -> bool:
         return bool(self._list_hubs())
@@ -154,6 +155,8 @@ class Uploader:
             await self._outbox.changed.wait()
         upload = self._outbox.arrivals.pop(incoming)
         self._active_ids.add(upload.id)
+        self._arriving_ids.add(upload.id)
+        arrival = asyncio.create_task(self._record_arrival_end(incoming))
         try:
             await incoming.wait_until_readable(0)
             with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
@@ -165,7 +168,15 @@ class Uploader:
             logger.debug("Segment %s was not saved during its arrival: %s", upload.id, error)
         finally:
             self._active_ids.remove(upload.id)
+            self._arriving_ids.discard(upload.id)
             self._outbox.changed.notify()
+            await cancel_tasks([arrival])
+
+    async def _record_arrival_end(self, incoming: IncomingSegment) -> None:
+        await incoming.wait_until_closed()
+        self._arriving_ids.remove(incoming.id)
+        if incoming.id in self._start_times:
+            self._start_times[incoming.id] = get_time()
 
     @contextlib.contextmanager
     def _open_entry(self, segment_id: str) -> Iterator[ChunkReader]:

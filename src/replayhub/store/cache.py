@@ -145,6 +145,11 @@ class SegmentCache:
             if segment_id in self._entries:
                 self._discard_file(segment_id)
 
+    def get_usable_bytes(self) -> int:
+        """Return the capacity, or the size to which the cache can grow on its disk if that is less."""
+        disk_bytes = self.used_bytes + self.files.incoming_bytes + self.files.get_spare_bytes() - CATALOG_RESERVE_BYTES
+        return min(self.get_capacity_bytes(), disk_bytes)
+
     def has_space_for(self, size: int, readers: set[str]) -> bool:
         """Return False if `size` bytes would displace only entries that all `readers` must then download again."""
         if self._get_excess_bytes(size) <= 0:

@@ -1,0 +1,99 @@
+"""A pull delivers every obtainable segment, interleaves tasks, and downloads each segment once."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from replayhub.errors import UnavailableError
+from replayhub.site import pull_scan
+from replayhub.store.files import CATALOG_RESERVE_BYTES
+from replayhub.transport.messages.agent import OpenAgent, Pull
+from tests.harness.scripted_world import run_script
+from tests.simulation.test_prefetch import SEGMENT_BYTES, Learner, read_segment, save_segment, set_cache_size
+
+
+async def save_uncached_segments(world, count):
+    """Save segments while site-0 is down. It has no agent yet, so it does not prefetch them when it returns."""
+    world.sites[0].crash()
+    uploads = [world.create_upload(index) for index in range(count)]
+    for upload in uploads:
+        await world.publish_segment(upload, world.sites[1])
+    await world.wait_until(lambda: not world.sites[1].node.outbox.entries)
+    await asyncio.sleep(2)
+    await world.start_machines()
+    return [upload.id for upload in uploads]
+
+
+def test_unavailable_segments_do_not_block_a_pull():
+    async def run_scenario(world):
+        segment_ids = await save_uncached_segments(world, 200)
+        for hub in world.hubs:
+            hub.node.cache.discard(segment_ids)
+        for hub in world.hubs[:2]:
+            hub.crash()
+        world.network.draw_latency = lambda: 0.03
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(Learner(world, "learner").pull_ids(), 60)
+        available_ids = [item for item in segment_ids if any(hub.node for hub in world.list_holders(item))]
+        return [item for item in available_ids if item not in world.sites[0].node.cache]
+
+    assert len(run_script(run_scenario, hub_count=4)) == 0
+
+
+@pytest.mark.parametrize("order", ["oldest", "newest"])
+@pytest.mark.parametrize("has_outage", [False, True])
+@pytest.mark.parametrize("wait_seconds", [0, 1])
+def test_short_pulls_pass_more_unavailable_segments_than_fit_the_window(monkeypatch, order, has_outage, wait_seconds):
+    async def run_scenario(world):
+        async def fetch_unless_unavailable(segment_id, should_suspend):
+            await asyncio.sleep(0.3)
+            if segment_id not in available_ids or (has_outage and pull_number < 40):
+                raise UnavailableError("No reachable hub holds the segment.")
+            await fetch_segment(segment_id, should_suspend)
+
+        available_ids = (await save_uncached_segments(world, 44))[20:24]
+        channel, fetcher = world.create_channel(world.sites[0]), world.sites[0].node.fetcher
+        fetch_segment, fetcher.fetch_segment = fetcher.fetch_segment, fetch_unless_unavailable
+        await channel.call(OpenAgent("learner", "session"))
+        delivered_ids, batch_number = [], 1
+        for pull_number in range(1, 80):
+            batch = await channel.call(
+                Pull("learner", "session", batch_number, pull_number, 2, wait_seconds=wait_seconds, order=order)
+            )
+            delivered_ids += [delivery.segment.id for delivery in batch.deliveries]
+            batch_number = batch.next_batch_number
+            await asyncio.sleep(1)
+        assert sorted(delivered_ids) == sorted(available_ids)
+
+    monkeypatch.setattr(pull_scan, "WINDOW_SIZE", 8)
+    run_script(run_scenario)
+
+
+def test_limited_pulls_deliver_an_uncached_task():
+    async def run_scenario(world):
+        await save_uncached_segments(world, 10)
+        set_cache_size(world, 100)
+        learner, entries = Learner(world, "learner"), []
+        for _ in range(6):
+            for _ in range(3):
+                await save_segment(world, "spleen")
+            entries += await learner.pull_entries(2)
+        return {entry.task for entry in entries}
+
+    assert run_script(run_scenario) == {"liver", "spleen"}
+
+
+def test_backlog_is_downloaded_once_on_a_disk_smaller_than_cache_size():
+    async def run_scenario(world):
+        await save_uncached_segments(world, 40)
+        site, learner = set_cache_size(world, 1000), Learner(world, "learner")
+        disk_bytes = 2 * CATALOG_RESERVE_BYTES + 6 * SEGMENT_BYTES
+        site.cache.files.volume.get_free_bytes = lambda: disk_bytes - site.cache.used_bytes
+        read_bytes = 0
+        async for entry in learner.iterate_entries():
+            read_bytes += len(await read_segment(world, entry.id))
+            await asyncio.sleep(0.3)
+        return site.get_status().downloaded_bytes / read_bytes
+
+    assert run_script(run_scenario) < 1.2
