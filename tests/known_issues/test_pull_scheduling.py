@@ -1,6 +1,5 @@
 """A pull delivers every obtainable segment, interleaves tasks, and downloads each segment once."""
 
-
 import pytest
 
 from tests.harness.scripted_world import run_script
