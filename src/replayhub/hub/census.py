@@ -14,7 +14,7 @@ from replayhub.hub.replica_index import ReplicaIndex
 from replayhub.hub.survey import SURVEY_BATCH_SIZE, Surveyor
 from replayhub.hub.topology import Topology, TopologyView
 from replayhub.node.base import Node
-from replayhub.node.placement import Placement
+from replayhub.node.placement import COPY_COUNT, Placement
 from replayhub.transport.messages.base import Upload
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -114,8 +114,11 @@ class Census:
         unheld = {upload.id: upload for upload in uploads if not survey.count_replicas(upload.id)}
         if not survey.are_silent_hubs_down:
             return BitMap64(position for position, add in adds.items() if add.id in unheld)
-        # The substitute of an absent home needs a source. Otherwise an isolated hub would queue the whole catalog.
-        members = Placement.from_settings(self._catalog.settings)
-        own_ids = [item for item in unheld if survey.has_source(item) or own_name in members.select_homes(item)]
+        # The row of an absent home's substitute makes sites upload their cached copies. That takes two hubs, so an
+        # isolated hub does not queue the whole catalog.
+        members, has_peer = Placement.from_settings(self._catalog.settings), len(survey.states) >= COPY_COUNT
+        own_ids = [
+            item for item in unheld if has_peer or survey.has_source(item) or own_name in members.select_homes(item)
+        ]
         await self._index.insert_missing((unheld[segment_id] for segment_id in own_ids), copy_count=0)
         return BitMap64()

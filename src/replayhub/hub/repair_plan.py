@@ -42,6 +42,7 @@ def plan_repair(own_name: str, ranking: Sequence[str], last_partner: str, hubs: 
         )
         return RepairPlan() if is_needed else RepairPlan(vouchers=targets)
     candidates = [name for name in ranking if name in accepting and name not in holders]
+    candidates += sorted(accepting - holders - set(ranking))  # A hub with frequent outages is better than no copy.
     # A partner that is briefly away still has its copy. An awaited home that never had one does not count.
     shortfall = COPY_COUNT - len(holders) - (last_partner in hubs.awaited)
     target_count = sum(name in targets for name in candidates)

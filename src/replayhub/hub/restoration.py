@@ -53,11 +53,14 @@ class Restorer:
         if not doubtful:
             return replicas
         survey = await self._surveyor.survey_hubs([replica.id for replica in doubtful])
-        unavailable = {
-            item.id: item for item in doubtful if not survey.has_source(item.id) and not self._replicas.has_file(item)
-        }
-        await self._record_failures(list(unavailable.values()), survey)
-        return [replica for replica in replicas if replica.id not in unavailable]
+
+        def is_futile(replica: Replica) -> bool:
+            have_holders_returned = replica.partner == UNAVAILABLE and len(survey.holders[replica.id]) >= COPY_COUNT
+            return (have_holders_returned or not survey.has_source(replica.id)) and not self._replicas.has_file(replica)
+
+        futile = {replica.id: replica for replica in doubtful if is_futile(replica)}
+        await self._record_failures(list(futile.values()), survey)
+        return [replica for replica in replicas if replica.id not in futile]
 
     async def _delegate_cached(self, failed: list[Replica], survey: Survey) -> None:
         """Ask another hub to store each segment that is only in a cache, because it has no holder that would ask."""

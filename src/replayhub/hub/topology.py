@@ -1,10 +1,12 @@
 """Notices changes that affect where replicas belong, and queues exactly the replicas that they affect."""
 
 import asyncio
+from collections import defaultdict
 
 import msgspec
 
 from replayhub.concurrency import get_time
+from replayhub.hub.outages import OutageTracker
 from replayhub.hub.replica_index import Replica, ReplicaIndex
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
@@ -25,7 +27,7 @@ class Topology:
         self._node = node
         self._index = index
         self._repair_delay_seconds = repair_delay_seconds
-        self._first_seen_times: dict[str, float] = {}
+        self._outages: defaultdict[str, OutageTracker] = defaultdict(lambda: OutageTracker(repair_delay_seconds))
         self._swept_view = node.database.get_value("swept_view", TopologyView)
         self._availability: dict[str, bool] = {}
 
@@ -34,9 +36,12 @@ class Topology:
         return Placement(self._swept_view.weights if self._swept_view else {})
 
     def _is_absent(self, link: HubLink) -> bool:
-        """Return whether a hub has not answered for `repair_delay`. This starts repairs, and allows no deletion."""
-        last_time = link.last_success_time or self._first_seen_times.setdefault(link.name, get_time())
-        return not link.is_up and get_time() - last_time >= self._repair_delay_seconds
+        """Return whether a hub was unusable for `repair_delay`. This starts repairs, and allows no deletion."""
+        outages = self._outages[link.name]
+        outages.record_sample(is_usable=link.is_up and link.state is not None and link.state.is_ready)
+        # A link fails only after a timeout, which also counts towards the delay.
+        silent_seconds = get_time() - (link.last_success_time or get_time())
+        return outages.is_absent or (not link.is_up and silent_seconds >= self._repair_delay_seconds)
 
     async def apply_changes(self) -> None:
         availability = {link.name: link.is_accepting for link in self._node.links.list_reachable()}
