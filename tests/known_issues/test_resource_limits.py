@@ -1,8 +1,6 @@
 """Nodes and clients keep working with little disk space or memory, and without spare threads."""
 
-import functools
 import os
-import random
 import subprocess
 import sys
 import tracemalloc
@@ -10,27 +8,8 @@ import tracemalloc
 import pytest
 
 from replayhub import ReplayBuffer
-from replayhub.errors import WaitTimeoutError
 from replayhub.store.reserve import RESERVE_BYTES, ReserveFile
-from replayhub.transport.messages.admin import PruneSegments
 from tests.harness import create_arrays
-from tests.network.test_full_disk import fill_disk, rebuild_on_small_disk  # noqa: F401
-
-
-@pytest.mark.xfail(strict=True, raises=WaitTimeoutError, reason="HU11: damaged.db keeps the new catalog's space")
-def test_full_hub_rebuilds_a_damaged_catalog(start_network, rebuild_on_small_disk):  # noqa: F811
-    hub = start_network(2, 1).hubs[0]
-    restart_hub = rebuild_on_small_disk(hub)
-    generator = random.Random(0)
-    for _ in range(10):
-        hub.channel.call(PruneSegments([generator.randbytes(32).hex() for _ in range(4096)], "test"))
-    hub.damage_database()
-    # Without the reserves, this small catalog needs more space than is free, as one of over 88 MiB does with them.
-    (hub.data_path / "reserve").unlink(missing_ok=True)
-    fill_disk(filler_path := hub.data_path / "filler")
-    os.truncate(filler_path, filler_path.stat().st_size - 1_000_000)
-    hub.wait_until_ready = functools.partial(hub.wait_until_ready, 15)
-    restart_hub()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K33f: the reserve is a sparse file on ZFS")

@@ -5,6 +5,7 @@ import errno
 import functools
 import itertools
 import os
+import random
 import subprocess
 import sys
 from pathlib import Path
@@ -154,3 +155,18 @@ def test_full_site_refuses_publications_and_skips_no_delivery(start_network, reb
 
     filler_path.unlink()
     assert get_sorted_ids(pull_segments(learner, 10)) == sorted(segment_ids)
+
+
+def test_full_hub_rebuilds_a_damaged_catalog(start_network, rebuild_on_small_disk):
+    hub = start_network(2, 1).hubs[0]
+    restart_hub = rebuild_on_small_disk(hub)
+    generator = random.Random(0)
+    for _ in range(10):
+        hub.channel.call(PruneSegments([generator.randbytes(32).hex() for _ in range(4096)], "test"))
+    hub.damage_database()
+    # Without the reserves, this small catalog needs more space than is free, as one of over 88 MiB does with them.
+    (hub.data_path / "reserve").unlink(missing_ok=True)
+    fill_disk(filler_path := hub.data_path / "filler")
+    os.truncate(filler_path, filler_path.stat().st_size - 1_000_000)
+    restart_hub()
+    assert not hub.get_status().is_catching_up

@@ -226,7 +226,7 @@ class _NodeProcess:
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         migrate_catalog(data.database_path)
-        database = Database(data.database_path, run_in_thread, data.marker.record_commit, data.reserve.release_space)
+        database = Database(data.database_path, run_in_thread, data.marker.record_commit, data.release_space)
         with contextlib.closing(database):
             self._ownership.check_database(database)
             yield Environment(

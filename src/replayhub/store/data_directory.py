@@ -12,6 +12,7 @@ from replayhub.store.disk import translate_os_errors
 from replayhub.store.marker import Marker
 from replayhub.store.reserve import ReserveFile
 
+_DATABASE_SUFFIXES = ("-wal", "-shm", "")
 _WATCHED_NAMES = ("catalog.db", "catalog.db-wal", "segments/tmp/", "cache/tmp/")
 
 
@@ -69,10 +70,18 @@ class DataDirectory:
         if self._get_inode("identity") != os.fstat(self._identity.fileno()).st_ino:
             raise ConfigurationError(f"The data directory {self.path} was deleted or replaced. Start the node again.")
 
+    def release_space(self) -> None:
+        """Free space for the catalog after a write has failed on a full disk."""
+        self.reserve.release_space()
+        # Nothing reads damaged.db: the node recovers from the hubs, and another hub has each record in effect (R2).
+        for suffix in _DATABASE_SUFFIXES:
+            with contextlib.suppress(OSError):
+                (self.path / f"damaged.db{suffix}").unlink()
+
     def quarantine_database(self) -> Path:
         """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
         self.marker.mark_stale()  # R12, R16: first, so that the node recovers even after a crash between the renames.
-        for suffix in ("-wal", "-shm", ""):
+        for suffix in _DATABASE_SUFFIXES:
             with contextlib.suppress(FileNotFoundError):
                 (self.path / f"catalog.db{suffix}").replace(self.path / f"damaged.db{suffix}")
         return self.path / "damaged.db"
