@@ -389,3 +389,28 @@ async def test_silence_timeout_after_a_failed_sync_has_a_minimum_and_grows_after
         await asyncio.sleep(0.1)
         states.append(attempt.is_overdue)
     assert [is_overdue for is_overdue, _ in itertools.groupby(states)] == [False, True, False]
+
+
+@pytest.mark.parametrize(
+    ("drain_seconds", "fault", "expected_count", "max_seconds"),
+    [([450, 1], None, 2, 90), ([300, 300], None, 2, 301), ([300], "frozen", 1, 301)],
+    ids=["stalled connection", "slow link", "frozen hub"],
+)
+@run_simulated
+async def test_first_upload_gets_a_second_connection_to_the_only_hub(drain_seconds, fault, expected_count, max_seconds):
+    async def read_chunks(start, stop):
+        for _ in range(start, stop, len(CHUNK)):
+            yield CHUNK
+
+    async def put_segment(upload, chunks):
+        assert upload.slow_hub is None
+        hub.upload_count += 1
+        async for _ in chunks:
+            pass  # The buffers absorb it.
+        await asyncio.sleep(drain_seconds[hub.upload_count - 1])
+
+    hub = UploadingSite().hubs[0]
+    hub.put_segment, hub.fault = put_segment, fault
+    await upload_hedged(replace(UPLOAD, size=6 * len(CHUNK)), read_chunks, lambda: [hub], ThroughputMonitor())
+    assert get_time() <= max_seconds
+    assert hub.upload_count == expected_count

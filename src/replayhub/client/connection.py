@@ -28,7 +28,11 @@ RETRY_WARNING_SECONDS = 3.0
 
 class Deadline:
     def __init__(self, timeout_seconds: float) -> None:
-        self._end_time = time.monotonic() + validate_timeout(timeout_seconds)
+        self._timeout_seconds = validate_timeout(timeout_seconds)
+        self.restart_timer()
+
+    def restart_timer(self) -> None:
+        self._end_time = time.monotonic() + self._timeout_seconds
 
     @property
     def remaining_seconds(self) -> float:

@@ -92,6 +92,8 @@ class PullIterator(Iterator[Segment]):
         )
         self._session.receive_batch(batch)
         self._lost_count = batch.lost_count
+        if batch.has_progress:
+            deadline.restart_timer()
         return batch.is_finished
 
     def _list_deliveries(self) -> list[Delivery]:

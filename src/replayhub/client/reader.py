@@ -86,6 +86,7 @@ class Reader:
                 for delivery in deliveries:
                     if delivery.segment.id not in segments:
                         segments[delivery.segment.id] = self._read_delivery(delivery)
+                        deadline.restart_timer()
             except (SegmentPrunedError, NotFoundError) as error:
                 raise UnavailableError(f"A sampled segment could not be read. {error}") from error
             return [segments[delivery.segment.id] for delivery in deliveries]

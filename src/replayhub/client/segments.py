@@ -6,13 +6,16 @@ import os
 from typing import Any
 
 from replayhub.client.resident_memory import load_resident
-from replayhub.errors import InvalidSegmentError, UnavailableError
+from replayhub.errors import InvalidSegmentError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import compute_segment_id, decode_arrays
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.agent import Delivery
+from replayhub.transport.messages.reader import LocateSegment
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.status import SegmentEntry
+
+PROGRESS_TIMEOUT_SECONDS = 2.0
 
 
 class Segment:
@@ -58,7 +61,16 @@ def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: 
                 data = load_resident(file, entry.size)
                 if compute_segment_id([data]) == entry.id:
                     return data
-    return download_segment(channel, entry.id, timeout_seconds)
+    while True:
+        try:
+            return download_segment(channel, entry.id, timeout_seconds)
+        except UnreachableError:
+            if delivery.changed_ns is not None:
+                raise
+            # The site answers for an uncached segment only after its own download, which may still make progress.
+            previous, delivery = delivery, channel.call(LocateSegment(entry.id), PROGRESS_TIMEOUT_SECONDS)
+            if delivery.changed_ns is None and delivery.downloaded_bytes <= previous.downloaded_bytes:
+                raise
 
 
 def download_segment(channel: BlockingChannel, segment_id: str, timeout_seconds: float) -> memoryview:

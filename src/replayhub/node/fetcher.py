@@ -5,7 +5,7 @@ import contextlib
 import functools
 import logging
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -29,10 +29,12 @@ from replayhub.store.cache import SegmentCache
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.replication import ReportCorruption
+from replayhub.transport.service import Download
 
 logger = logging.getLogger(__name__)
 
 TYPICAL_SEGMENT_BYTES = 40_000_000
+MAX_EMPTY_SUSPENSION_COUNT = 2  # Of attempts that had received no new byte.
 
 
 class _OverdueError(UnreachableError):
@@ -56,6 +58,8 @@ class _PartialDownload:
     id: str
     destination: DownloadDestination
     suspension_conditions: list[Callable[[], bool]] = field(default_factory=list)  # One for each caller.
+    may_suspend: bool = True
+    transferred_bytes: int = 0  # Including repeated ones.
     incoming: IncomingSegment | None = None
     senders: dict[HubLink, None] = field(default_factory=dict)
     resources: contextlib.AsyncExitStack = field(default_factory=contextlib.AsyncExitStack)
@@ -66,7 +70,7 @@ class _PartialDownload:
 
     @property
     def is_suspended(self) -> bool:
-        return all(should_suspend() for should_suspend in self.suspension_conditions)
+        return self.may_suspend and all(should_suspend() for should_suspend in self.suspension_conditions)
 
     async def reset(self) -> None:
         self.incoming, self.senders = None, {}
@@ -112,6 +116,10 @@ class SegmentFetcher:
         if task.done() and (error := task.result()):
             raise error
         return partial.incoming
+
+    def get_progress(self) -> dict[str, int]:
+        """Return the bytes that each running download into the cache has transferred."""
+        return {segment_id: partial.transferred_bytes for segment_id, (partial, _) in self._downloads.items()}
 
     async def wait_for_download(self, segment_id: str) -> None:
         """Wait for the end of a download into the cache, if one is running."""
@@ -163,9 +171,11 @@ class SegmentFetcher:
         queue = deque(self._list_sources(partial.id))
         slow_links: set[HubLink] = set()
         errors: list[ReplayHubError] = []
+        empty_suspension_count = 0
         while queue:
             while partial.is_suspended:
                 await self._changed.wait(CHECK_INTERVAL_SECONDS)
+            partial.may_suspend = empty_suspension_count < MAX_EMPTY_SUSPENSION_COUNT
             link, start_offset = queue.popleft(), partial.offset
             try:
                 return await self._download_from(
@@ -174,6 +184,8 @@ class SegmentFetcher:
             except SegmentPrunedError:
                 raise
             except _SuspendedError:
+                # Behind a proxy that buffers or ignores `Range`, each suspension can discard all progress.
+                empty_suspension_count += partial.offset == start_offset
                 queue.appendleft(link)
             except _OverdueError:
                 slow_links.add(link)
@@ -193,6 +205,7 @@ class SegmentFetcher:
                 while not task.done():
                     if partial.is_suspended and partial.offset < size:
                         raise _SuspendedError  # If it only stopped reading, the hub would fill the receive buffer.
+                    deadline.extend_if_buffered()
                     if may_abandon and deadline.is_overdue and partial.offset < size:
                         raise _OverdueError(f"Hub {link.name} is too slow.")
                     await asyncio.wait([task], timeout=CHECK_INTERVAL_SECONDS)
@@ -211,7 +224,7 @@ class SegmentFetcher:
                     await self._cache.reclaim_space(0)  # Concurrent downloads may have counted on the same space.
                 async with (
                     self.meter.measure_transfer(),
-                    contextlib.aclosing(self._meter_chunks(download.chunks, deadline)) as chunks,
+                    contextlib.aclosing(self._meter_chunks(download, partial, deadline)) as chunks,
                 ):
                     await partial.incoming.receive(chunks)
             except InvalidRequestError as error:
@@ -223,13 +236,18 @@ class SegmentFetcher:
         await partial.destination.publish(partial.incoming)
 
     async def _meter_chunks(
-        self, chunks: AsyncIterator[Chunk], deadline: ProgressDeadline
+        self, download: Download, partial: _PartialDownload, deadline: ProgressDeadline
     ) -> AsyncGenerator[Chunk, None]:
-        async for chunk in chunks:
+        """Yield the new bytes. Repeated ones count as progress too."""
+        repeated_bytes = download.repeated_bytes
+        async for chunk in download.chunks:
             self.downloaded_bytes += len(chunk)
+            partial.transferred_bytes += len(chunk)
             self.meter.record_bytes(len(chunk))
             deadline.record_progress(len(chunk))
             with deadline.pause():  # A wait for this node's disk or rate limit says nothing about the hub.
-                yield chunk
+                if repeated_bytes < len(chunk):
+                    yield chunk[repeated_bytes:]
+                repeated_bytes = max(0, repeated_bytes - len(chunk))
                 if self.rate_limiter:
                     await self.rate_limiter.consume(len(chunk))

@@ -62,36 +62,49 @@ async def upload_hedged(
 
     An overdue attempt may only be behind a saturated link, so the one that has sent the most is never abandoned.
     """
-    attempts: dict[HubLink, UploadAttempt] = {}
+    attempts: dict[UploadAttempt, HubLink] = {}
     start_times: dict[HubLink, float] = {}
     failed_links: set[HubLink] = set()
+    reconnected_links: set[HubLink] = set()
 
     def select_hub() -> HubLink | None:
-        is_stalled = all(attempt.stall_seconds > SLOW_TRANSFER_SECONDS for attempt in attempts.values())
-        may_retry = is_stalled and not failed_links.issuperset(attempts)  # Only beside a first attempt, so retries end.
-        links = [link for link in list_hubs() if link not in attempts]
+        is_stalled = all(attempt.stall_seconds > SLOW_TRANSFER_SECONDS for attempt in attempts)
+        active_links = attempts.values()
+        # Only beside a first attempt, so that retries end.
+        may_retry = is_stalled and not failed_links.issuperset(active_links)
+        links = [link for link in list_hubs() if link not in active_links]
         untried = [link for link in links if link not in start_times]
         retries = (link for link in links if may_retry and get_time() - start_times[link] > SLOW_TRANSFER_SECONDS)
+        if len(attempts) == 1 and not links:
+            # Draining buffers look like a stalled connection, so the only hub gets a second one beside it, once.
+            [(attempt, link)] = attempts.items()
+            if attempt.has_stalled_connection and link not in reconnected_links:
+                reconnected_links.add(link)
+                return link
         return untried[0] if untried else next(retries, None)
 
     def select_hubs() -> Iterator[HubLink | None]:
         while True:
-            sending_count = sum(attempt.silence_seconds < SLOW_TRANSFER_SECONDS for attempt in attempts.values())
-            if sending_count < MAX_CONCURRENT_ATTEMPTS and all(attempt.is_overdue for attempt in attempts.values()):
+            sending_count = sum(attempt.silence_seconds < SLOW_TRANSFER_SECONDS for attempt in attempts)
+            if sending_count < MAX_CONCURRENT_ATTEMPTS and all(attempt.is_overdue for attempt in attempts):
                 yield select_hub()
             else:
                 yield None
 
     async def send_segment(link: HubLink) -> None:
         start_times[link] = get_time()
-        request = msgspec.structs.replace(upload, slow_hub=next((overdue.name for overdue in attempts), None))
+        request = msgspec.structs.replace(
+            upload, slow_hub=next((overdue.name for overdue in attempts.values() if overdue is not link), None)
+        )
         with monitor.track_transfer(link, upload.size) as deadline:
-            attempts[link] = UploadAttempt(link, upload.size, deadline, monitor)
+            attempt = UploadAttempt(link, upload.size, deadline, monitor)
+            attempts[attempt] = link
             try:
-                await attempts[link].send_segment(request, read_chunks(0, upload.size), attempts.values())
+                await attempt.send_segment(request, read_chunks(0, upload.size), attempts)
             finally:
-                if attempts.pop(link).is_superseded:  # Its hub has not failed, and may be needed again.
-                    del start_times[link]
+                del attempts[attempt]
+                if attempt.is_superseded:  # Its hub has not failed, and may be needed again.
+                    start_times.pop(link, None)
                 else:
                     failed_links.add(link)
 

@@ -13,12 +13,13 @@ from replayhub.node.progress import STALL_SECONDS, ProgressDeadline, ThroughputM
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import MAX_WAIT_SECONDS, Upload
 from replayhub.transport.messages.sync import Ping
-from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
+from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, INACTIVITY_TIMEOUT_SECONDS
 
 LINK_QUEUE_BYTES = 12_000_000  # A probe may wait behind this much data: 0.1 s at 1 Gbit/s, and 24 s at 4 Mbit/s.
 DISK_QUEUE_BYTES = 20_000_000  # More than the writes that one transfer may have in progress.
 INITIAL_TIMEOUT_SECONDS = 5.0  # Before the first throughput sample.
 PROBES_PER_TIMEOUT = 5
+RECONNECT_SECONDS = 2 * INACTIVITY_TIMEOUT_SECONDS  # By then the hub has ended a request whose body stalled.
 RECOVERY_SECONDS = 1.0  # A slow hub accepts bytes in bursts, and seems healthy for a moment after each.
 
 
@@ -53,6 +54,11 @@ class UploadAttempt:
     def silence_seconds(self) -> float:
         """The time since the connection accepted a chunk, or the hub answered a probe."""
         return get_time() - self._contact_time
+
+    @property
+    def has_stalled_connection(self) -> bool:
+        """Whether the hub answers probes, while this connection has accepted nothing for RECONNECT_SECONDS."""
+        return self.stall_seconds > RECONNECT_SECONDS and self.silence_seconds < self._max_silence_seconds
 
     @property
     def is_overdue(self) -> bool:

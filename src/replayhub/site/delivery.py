@@ -51,6 +51,7 @@ class Deliverer:
 
     async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
         deadline = get_time() + request.wait_seconds
+        initial_progress = self._node.fetcher.get_progress()
         while True:
             async with self._cursors.locks.hold(request.agent):
                 cursor, session = self._sessions.get_session(request)
@@ -66,7 +67,10 @@ class Deliverer:
                 deliveries = await self._deliver_batch(cursor, request, scan, batch)
                 scan.request_downloads(request.limit - len(batch))
             if deliveries or scan.is_finished or (not has_advanced and get_time() >= deadline):
-                return PullBatch(deliveries, scan.is_finished, request.batch_number + bool(deliveries), len(scan.lost))
+                progress = self._node.fetcher.get_progress().items()
+                has_progress = any(key in scan and size > initial_progress.get(key, 0) for key, size in progress)
+                next_batch_number = request.batch_number + bool(deliveries)
+                return PullBatch(deliveries, scan.is_finished, next_batch_number, len(scan.lost), has_progress)
             if has_advanced:
                 await asyncio.sleep(0)
             else:

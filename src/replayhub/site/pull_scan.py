@@ -72,6 +72,9 @@ class PullScan:
         self._overtaken_count = 0  # The candidates whose share of the latest batch went to later, cached ones.
         self.retry_deferred()
 
+    def __contains__(self, segment_id: str) -> bool:
+        return segment_id in self._window
+
     @property
     def is_finished(self) -> bool:
         return not (self._unexamined or self._window or self._deferred)

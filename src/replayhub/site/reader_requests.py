@@ -39,7 +39,9 @@ class ReaderRequests:
     async def handle_locate(self, _principal: Principal, request: LocateSegment) -> Delivery:
         add = self._node.catalog.get_add(request.id)
         entry = SegmentEntry.from_add(add) if add else await self._describe_unlisted(request.id)
-        return create_delivery(self._node.cache, entry)
+        delivery = create_delivery(self._node.cache, entry)
+        delivery.downloaded_bytes = self._node.fetcher.get_progress().get(request.id, 0)
+        return delivery
 
     async def _describe_unlisted(self, segment_id: str) -> SegmentEntry:
         """Describe a segment of this site whose add has not arrived yet."""

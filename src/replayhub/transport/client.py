@@ -44,7 +44,11 @@ MAX_BUFFERED_BYTES = 20 * 1024 * 1024  # The send buffer of deploy/sysctl/, and 
 MIN_UPLOAD_BYTES_PER_SECOND = 50e3  # Assumed for a first upload, and for the retry after a timeout.
 MAX_SLOWDOWN_FACTOR = 4  # As many uploads of a site may share the link.
 DOWNLOAD_CHUNK_BYTES = 512 * 1024
+MIN_DOWNLOAD_CHUNK_BYTES = 16 * 1024  # One TLS record. pyreqwest shows no progress within a chunk.
 MESSAGE_CHUNK_BYTES = 64 * 1024
+FAST_READ_SECONDS = 0.1
+MAX_RESPONSE_TIMEOUT_SECONDS = 960.0
+RESPONSE_DELAY_LIFETIME_SECONDS = 3600.0
 
 _PROXY_REFUSAL = "the proxy refused the tunnel. Check the credentials in proxy_url, and that the hub's port is allowed"
 _UNKNOWN_ISSUER = (
@@ -155,6 +159,26 @@ class _RequestBody:
         await cancel_tasks([self._read] if self._read else [])
 
 
+class _ResponseTimeout:
+    """The timeout for the start of a download. A proxy that buffers responses delays it for the whole transfer."""
+
+    def __init__(self) -> None:
+        self._delay_seconds = 0.0  # The longest recent wait, whether or not a response ended it.
+        self._expiry_time = 0.0
+
+    @contextlib.contextmanager
+    def measure_delay(self) -> Iterator[float]:
+        """Yield the timeout in seconds, and record how long the caller then waits."""
+        if (start_time := get_time()) > self._expiry_time:
+            self._delay_seconds = 0.0
+        timeout_seconds = min(MAX_RESPONSE_TIMEOUT_SECONDS, MAX_SLOWDOWN_FACTOR * self._delay_seconds)
+        try:
+            yield max(INACTIVITY_TIMEOUT_SECONDS, timeout_seconds)
+        finally:
+            if (delay_seconds := get_time() - start_time) > self._delay_seconds / 2:
+                self._delay_seconds, self._expiry_time = delay_seconds, get_time() + RESPONSE_DELAY_LIFETIME_SECONDS
+
+
 class HttpsChannel:
     def __init__(self, client: Client, url: str, get_token: Callable[[], str]) -> None:
         self._client = client
@@ -162,6 +186,7 @@ class HttpsChannel:
         self._get_token = get_token
         self._upload_meter = LinkMeter()
         self._download_meter = LinkMeter()
+        self._response_timeout = _ResponseTimeout()
 
     async def call(self, request: Request[R], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS) -> R:
         builder = self._build_request("POST", get_request_path(type(request)))
@@ -189,21 +214,26 @@ class HttpsChannel:
     @contextlib.asynccontextmanager
     async def get_segment(self, segment_id: str, offset: int = 0) -> AsyncIterator[Download]:
         builder = self._build_request("GET", SEGMENTS_PATH + segment_id)
-        builder = builder.streamed_read_buffer_limit(DOWNLOAD_CHUNK_BYTES)
+        is_fast = self._download_meter.min_bytes_per_second > DOWNLOAD_CHUNK_BYTES  # False after a timeout.
+        chunk_bytes = DOWNLOAD_CHUNK_BYTES if is_fast else MIN_DOWNLOAD_CHUNK_BYTES
+        builder = builder.streamed_read_buffer_limit(chunk_bytes)
         if offset:
             builder = builder.header("range", f"bytes={offset}-")
         elif self._download_meter.is_slow:
             builder = builder.header("accept-encoding", ZSTD_ENCODING)
         with self._download_meter.measure_transfer() as transfer:
-            async with self._open_response(builder, INACTIVITY_TIMEOUT_SECONDS) as response:
-                chunks = self._read_chunks(response, DOWNLOAD_CHUNK_BYTES, INACTIVITY_TIMEOUT_SECONDS)
-                if response.status != (206 if offset else 200):
+            async with contextlib.AsyncExitStack() as stack:
+                with self._response_timeout.measure_delay() as timeout_seconds:
+                    response = await stack.enter_async_context(self._open_response(builder, timeout_seconds))
+                chunks = self._read_chunks(response, chunk_bytes, INACTIVITY_TIMEOUT_SECONDS)
+                start = offset if response.status == 206 else 0
+                if response.status != 200 and not start:
                     raise decode_error(self._url, response.status, await anext(chunks, b""))
                 try:
                     transfer.decoded_length, chunks = decode_body(response.get_header, transfer.count_chunks(chunks))
                 except ValueError as error:
                     raise UnreachableError(f"A proxy altered a response of {self._url}: {error}.") from error
-                yield Download(offset + transfer.decoded_length, chunks)
+                yield Download(start + transfer.decoded_length, chunks, repeated_bytes=offset - start)
 
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):
@@ -222,12 +252,17 @@ class HttpsChannel:
             yield response
 
     async def _read_chunks(self, response: Response, chunk_bytes: int, timeout_seconds: float) -> AsyncIterator[Chunk]:
+        """Read `chunk_bytes` at first, and up to DOWNLOAD_CHUNK_BYTES at a time while the reads are fast."""
+        read_bytes = chunk_bytes
         unread_bytes = int(response.get_header("content-length") or -1)
         while unread_bytes:
+            start_time = get_time()
             with _translate_client_errors(self._url):
                 async with asyncio.timeout(timeout_seconds):
-                    chunk = await response.body_reader.read(chunk_bytes)
+                    chunk = await response.body_reader.read(read_bytes)
             if chunk is None:
                 return
             unread_bytes -= len(chunk)
+            is_fast = get_time() - start_time < FAST_READ_SECONDS
+            read_bytes = min(DOWNLOAD_CHUNK_BYTES, 2 * read_bytes) if is_fast else max(chunk_bytes, read_bytes // 2)
             yield memoryview(chunk)

@@ -57,6 +57,7 @@ class Service(Protocol):
 class Download(NamedTuple):
     size: int  # Of the whole segment.
     chunks: AsyncIterator[Chunk]
+    repeated_bytes: int = 0  # How far before the requested offset `chunks` start, because a proxy ignored `Range`.
 
 
 class Channel(Protocol):

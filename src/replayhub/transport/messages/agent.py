@@ -63,6 +63,7 @@ class Delivery(msgspec.Struct, gc=False):
     redelivered: bool
     path: str  # On the site's host. The file may be evicted at any time; `GET /v1/segments/{id}` always applies.
     changed_ns: int | None  # The change time (st_ctime) that the file had when the site verified it.
+    downloaded_bytes: int = 0  # In a response to `LocateSegment`: the progress of the site's running download.
 
 
 class PullBatch(msgspec.Struct):
@@ -70,6 +71,9 @@ class PullBatch(msgspec.Struct):
     is_finished: bool  # The pull has nothing more to deliver.
     next_batch_number: int
     lost_count: int = 0  # Unseen segments that the pull has left out, because no hub has a copy.
+    has_progress: bool = (
+        False  # During the wait, the site received bytes of a segment that the pull needs.
+    )
 
 
 class Pull(SessionRequest[PullBatch]):
