@@ -109,7 +109,8 @@ class PullIterator(Iterator[Segment]):
                 continue
             try:
                 # P5: the site deletes a pruned segment's file in the background, so only its catalog is authoritative.
-                location = channel.call(LocateSegment(delivery.segment.id), read_timeout_seconds)
+                request = LocateSegment(delivery.segment.id, self._session.agent_name)
+                location = channel.call(request, read_timeout_seconds)
                 data = read_segment(channel, location, read_timeout_seconds)
             except SegmentPrunedError:
                 del unyielded[delivery.segment.id]  # A commit may cover it: no agent can ever be handed it again.

@@ -71,9 +71,7 @@ class PullBatch(msgspec.Struct):
     is_finished: bool  # The pull has nothing more to deliver.
     next_batch_number: int
     lost_count: int = 0  # Unseen segments that the pull has left out, because no hub has a copy.
-    has_progress: bool = (
-        False  # During the wait, the site received bytes of a segment that the pull needs.
-    )
+    has_progress: bool = False  # During the wait, the site received bytes of a segment that the pull needs.
 
 
 class Pull(SessionRequest[PullBatch]):

@@ -1,4 +1,4 @@
-"""Readers' requests to their site node. They need no session, and change no state."""
+"""Readers' requests to their site node. They need no session, and change no cursor."""
 
 from typing import Annotated, Literal
 
@@ -17,6 +17,7 @@ class LocateSegment(Request[Delivery]):
     """Describes a segment that is listed, or that was published at this site."""
 
     id: SegmentId
+    agent: Name | None = None  # Set by a pull that now reads the segment. The cache need not keep it for that agent.
 
 
 class FindExcluded(Request[list[str]]):
