@@ -1,6 +1,7 @@
 """A wrong clock that is a minority of the network ages no segment, although few other clocks answer."""
 
 import time
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -50,3 +51,24 @@ def test_one_site_clock_does_not_overrule_hubs_that_agree(create_network, offset
     wait_until(lambda: all("site-1" in hub.get_status().clock_offsets for hub in network.hubs))
     publish_saved(network.open_agent("writer"))
     network.run_admin_cli("prune", "--older-than", "0.001s", "--dry-run", "--expect-count", 1)
+
+
+@pytest.mark.parametrize(("site_count", "fast_names"), [(5, ["hub-2"]), (2, ["site-1", "site-2"])])
+def test_prune_by_time_keeps_and_names_a_segment_of_uncertain_time(create_network, site_count, fast_names):
+    network = create_network(2, site_count)
+    for name in fast_names:
+        network.nodes[name].set_clock_offset(OFFSET_SECONDS)
+    start_nodes([*network.hubs, *network.sites[:2]])
+    wait_until(lambda: all({"site-1", "site-2"} <= hub.get_status().clock_offsets.keys() for hub in network.hubs))
+    publish_saved(network.open_agent("writer"))
+    (segment_id,) = wait_until(network.hubs[0].list_segment_ids)
+    tomorrow = (datetime.now(UTC) + timedelta(days=1)).isoformat()
+
+    for option in ("--since", "--until"):
+        result = network.run_admin_cli(
+            "prune", option, tomorrow, "--reason", "recall", "--yes", expected_exit_code=None
+        )
+        assert segment_id in network.hubs[0].list_segment_ids()
+        assert result.returncode == 1
+        assert f"prune them by ID: {segment_id}" in result.stderr
+    network.run_admin_cli("prune", "--since", "2020-01-01", "--reason", "recall", "--expect-count", 1)

@@ -50,6 +50,7 @@ class Add(msgspec.Struct, frozen=True, array_like=True, gc=False):
     site: str
     agent: str
     time: float
+    earliest_time: float | None = None  # If the clocks disagreed: the save was between this and `time`.
 
     @property
     def id(self) -> str:

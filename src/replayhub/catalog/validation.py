@@ -25,6 +25,7 @@ class _ValidAdd(Add, frozen=True):
     site: Name
     agent: Name
     time: _Time
+    earliest_time: _Time | None = None
 
 
 class _ValidPrune(Prune, frozen=True):

@@ -93,18 +93,21 @@ def command(
     segment_filter = msgspec.structs.replace(segment_filter, until=compute_prune_cutoff(client, until, min_age_seconds))
     check_names(tasks, agents, iterate_hub_names(hub))
     plan, incompleteness = PrunePlan(hub, progress.show_message), None
+    uncertain_ids: list[str] = []
     with progress:
         if explicit_ids is not None and segment_filter == SegmentFilter():
             plan.select_ids(explicit_ids)
         else:
             incompleteness = catch_up_catalog(hub)
             plan.select_matches(segment_filter, explicit_ids)
+            if since is not None or until is not None:  # A later run of --older-than alone selects them.
+                uncertain_ids = plan.list_uncertain_ids(segment_filter, explicit_ids)
     count = plan.preview.count
     click.echo(_format_preview(plan.preview, hub.name), err=as_json)
     if expect_count not in (None, count):
         raise ConflictError(f"--expect-count is {expect_count}, but the count is {count}. Nothing was pruned.")
     may_be_empty = dry_run or expect_count is not None or cutoff_time is not None  # --older-than is run periodically.
-    if not (count or may_be_empty or incompleteness):
+    if not (count or may_be_empty or incompleteness or uncertain_ids):
         raise NotFoundError("The selectors match no segment. If that is expected, pass --expect-count 0.")
 
     propagation, summary = Propagation([], []), "Nothing was pruned."
@@ -122,6 +125,11 @@ def command(
     print_result(result, summary, as_json=as_json)
     if incompleteness:
         raise UnavailableError(f"Further segments may match, because {incompleteness}, and run the command again.")
+    if uncertain_ids:
+        raise ConflictError(
+            "The clocks disagreed when these segments were saved, so they may be in the time range, but were not "
+            f"selected. Check them, and prune them by ID: {' '.join(uncertain_ids)}"
+        )
     if sites:
         check_unlisted_replicas(client, sites)
 

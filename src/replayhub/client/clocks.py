@@ -8,11 +8,10 @@ from collections.abc import Collection, Iterator
 from replayhub.client.network import NetworkClient
 from replayhub.client.saving_checks import Problem
 from replayhub.errors import ConflictError
-from replayhub.node.clock import compute_time_bounds
+from replayhub.node.clock import MAX_SKEW_SECONDS, compute_time_bounds
 from replayhub.transport.messages.status import HubStatus
 from replayhub.units import format_duration
 
-MAX_SKEW_SECONDS = 60.0
 CLOCK_REMEDY = "Synchronize the clocks, for example with NTP."
 OWN_HOST = "this host"
 

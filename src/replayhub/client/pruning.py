@@ -94,6 +94,16 @@ class PrunePlan:
                     self.preview.add_segment(entry)
             self._show_progress(f"Searching the catalog: {self.preview.count:,} matches")
 
+    def list_uncertain_ids(self, segment_filter: SegmentFilter, candidate_ids: SegmentIdSet | None) -> list[str]:
+        """Return the IDs that `select_matches` omitted only because the clocks disagreed when they were saved."""
+        request = ListSegments(msgspec.structs.replace(segment_filter, is_time_uncertain=True))
+        return [
+            entry.id
+            for page in iterate_pages(self._hub.call, request)
+            for entry in page.segments
+            if (candidate_ids is None or entry.id in candidate_ids) and entry.id not in self._segment_ids
+        ]
+
     def prune_segments(self, reason: str) -> None:
         """R2: the hub answers each request only once its records are on two hubs, so on return all are in effect."""
         pruned_count = 0

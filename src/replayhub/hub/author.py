@@ -38,7 +38,10 @@ class RecordAuthor:
         """List a segment, unless it is listed. R4: the caller knows of two verified, durable copies."""
         if self._catalog.get_add(upload.id) is None:
             digest, time = bytes.fromhex(upload.id), self._clock.get_save_time(self._catalog.settings)
-            add = Add(digest, header.task, header.size, header.row_count, upload.site, upload.agent, time)
+            earliest_time = self._clock.get_earliest_save_time(self._catalog.settings)
+            add = Add(
+                digest, header.task, header.size, header.row_count, upload.site, upload.agent, time, earliest_time
+            )
             await self.publish_records(Kind.ADD, [add])
             self._catalog.check_not_pruned(upload.id)
 

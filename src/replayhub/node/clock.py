@@ -8,6 +8,7 @@ from replayhub.concurrency import get_time
 from replayhub.node.links import HubLinks
 
 MAX_READING_AGE_SECONDS = 600.0
+MAX_SKEW_SECONDS = 60.0
 
 
 def compute_time_bounds(
@@ -43,6 +44,13 @@ class NetworkClock:
         """Return the time for an add. In a partition, a minority of slow clocks can be most of those that are heard."""
         _, latest_time = compute_time_bounds(self._list_hub_times(), self.get_site_times().values(), settings)
         return max(self.get_time(), latest_time)
+
+    def get_earliest_save_time(self, settings: Settings) -> float | None:
+        """Return how early the present may be, or None if that is within MAX_SKEW_SECONDS of `get_save_time`."""
+        hub_times, site_times = self._list_hub_times(), self.get_site_times().values()
+        median_time = statistics.median_low([*hub_times, *site_times])
+        earliest_time = min(median_time, *compute_time_bounds(hub_times, site_times, settings))
+        return earliest_time if self.get_save_time(settings) - earliest_time > MAX_SKEW_SECONDS else None
 
     def get_site_times(self) -> dict[str, float]:
         now, readings = get_time(), self._site_readings.items()

@@ -173,15 +173,24 @@ class SegmentFilter(msgspec.Struct, frozen=True, omit_defaults=True):
     agents: Names | None = None
     since: float | None = None
     until: float | None = None
+    is_time_uncertain: bool = False  # Selects instead the segments that may or may not be in the time range.
 
     def matches(self, add: Add) -> bool:
         return (
             (self.tasks is None or add.task in self.tasks)
             and (self.sites is None or add.site in self.sites)
             and (self.agents is None or add.agent in self.agents)
-            and (self.since is None or add.time >= self.since)
-            and (self.until is None or add.time < self.until)
+            and self._matches_time(add)
         )
+
+    def _matches_time(self, add: Add) -> bool:
+        """A prune deletes the matches, so every time at which the segment may have been saved must be in the range."""
+        since, until = self.since, self.until
+        earliest_time = add.time if add.earliest_time is None else add.earliest_time
+        if (since is None or earliest_time >= since) and (until is None or add.time < until):
+            return not self.is_time_uncertain
+        may_match = (since is None or add.time >= since) and (until is None or earliest_time < until)
+        return self.is_time_uncertain and may_match
 
 
 class SegmentPage(msgspec.Struct):
