@@ -322,20 +322,22 @@ def test_first_caps_with_consent_do_not_wait_for_every_hub_to_start():
     run_simulation(0, run_scenario, ScriptedWorld, hub_count=3, storage_cap=10_000)
 
 
-def test_dead_removal_of_the_previous_release_keeps_the_limit():
+@pytest.mark.parametrize("dead_cap_bytes", [100_000, None])
+def test_dead_removal_of_the_previous_release_keeps_the_limit(hub_options, dead_cap_bytes):
     async def run_scenario(world):
         hub, dead_hub = world.hubs[0], world.hubs[3]
         await world.wait_until(lambda: get_limit(hub) == 135_000)
         world.destroy_machine(dead_hub)
         member = hub.node.catalog.settings.get(HubMember, dead_hub.name)
         released_records = [
-            CapConsent(name=member.name, cap_bytes=100_000),
+            CapConsent(name=member.name, cap_bytes=dead_cap_bytes),
             msgspec.structs.replace(member, state="removed", successors=("hub-0", "hub-1", "hub-2")),
         ]
         await hub.process.start_task(hub.node.retention._author.publish_settings(released_records, "operator", ""))
         await asyncio.sleep(30)
         assert get_limit(hub) == 135_000
 
+    hub_options["hub-3"] = {"storage_cap": dead_cap_bytes}
     run_script(run_scenario, hub_count=4, storage_cap=100_000)
 
 

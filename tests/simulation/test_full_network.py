@@ -192,13 +192,18 @@ def test_upload_that_no_prune_would_admit_prunes_nothing_within_the_tolerance():
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RM1: one refusal suspends the tolerance.")
-def test_abandoned_upload_prunes_nothing_within_the_tolerance():
+RETRIED_UPLOAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="RM1: a retry suspends the tolerance.")
+
+
+@pytest.mark.parametrize("delays_seconds", [[0], [0, 0], pytest.param([0, 5], marks=RETRIED_UPLOAD)])
+def test_abandoned_upload_prunes_nothing_within_the_tolerance(delays_seconds):
     async def run_scenario(world):
         await world.save_segments(92_200 // world.create_upload(0).size)
         upload = create_sized_upload(world, 0, 9000)
-        with contextlib.suppress(StorageFullError):
-            await world.create_channel(world.hubs[0], "site-0").put_segment(upload, world.read_chunks(upload))
+        for delay_seconds in delays_seconds:
+            await asyncio.sleep(delay_seconds)
+            with contextlib.suppress(StorageFullError):
+                await world.create_channel(world.hubs[0], "site-0").put_segment(upload, world.read_chunks(upload))
         await asyncio.sleep(30)
         return upload.id in world.oracle.saved_ids or not world.oracle.pruned_ids
 

@@ -33,7 +33,7 @@ class HubMember(Setting, frozen=True, kw_only=True):
     successors: tuple[str, ...] = ()  # The hubs that were to remain when its removal was checked.
     cancellation_count: int = 0  # Of its drains.
     allow_shrink: bool = False  # Its removal may lower the `RetentionLimit`.
-    is_dead: bool = False  # It was removed without a drain.
+    is_dead: bool | None = None  # It was removed without a drain. A removal by an earlier release has None.
 
     @property
     def finality(self) -> int:

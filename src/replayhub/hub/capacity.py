@@ -103,10 +103,24 @@ def compute_prune_limit(settings: Settings) -> float:
     return max(limits)
 
 
-def _is_removed_as_dead(settings: Settings, member: HubMember) -> bool:
-    """A release without `is_dead` left the hub's cap in its `CapConsent`. If that was a drain, the limit only stays."""
-    consent = settings.get(CapConsent, member.name)
-    return member.is_dead or (member.state == "removed" and bool(consent and consent.cap_bytes))
+def _is_removed_as_dead(member: HubMember) -> bool:
+    """An earlier release does not record `is_dead`. If its removal was a drain, the limit only stays."""
+    return member.state == "removed" and member.is_dead is not False
+
+
+def _merge_replacements(settings: Settings, caps: Caps) -> dict[str, int | None]:
+    """Return `caps` with only the larger of each dead hub and its replacement: a hub that joined after the removal.
+
+    R10: the result has a cap for each hub of before the removal that is at least that hub's in `caps`.
+    """
+    merged, members = dict(caps), settings.get_all(HubMember)
+    names = sorted(caps, key=lambda name: (-get_bound(caps[name]), name))
+    unpaired_names = [name for name in names if members[name].state == "active"]
+    for dead in (members[name] for name in names if caps[name] != 0 and _is_removed_as_dead(members[name])):
+        if dead.successors and (new_names := [name for name in unpaired_names if name not in dead.successors]):
+            unpaired_names.remove(new_names[0])
+            merged[max(dead.name, new_names[0], key=names.index)] = 0
+    return merged
 
 
 def find_adoptable_caps(settings: Settings) -> dict[str, int | None] | None:
@@ -117,8 +131,9 @@ def find_adoptable_caps(settings: Settings) -> dict[str, int | None] | None:
     caps = get_current_caps(settings)
     for name in list_unconsented_hubs(settings):
         member, cap = settings.get_all(HubMember)[name], settings.get(StorageCap, name)
-        if _is_removed_as_dead(settings, member) or (member.state == "active" and cap and cap.is_restored):
+        if _is_removed_as_dead(member) or (member.state == "active" and cap and cap.is_restored):
             caps[name] = max((record.caps.get(name, 0) for record in list_limit_records(settings)), key=get_bound)
+    caps = _merge_replacements(settings, caps)
     limit = compute_limit(caps)
     return caps if 0 < limit < math.inf and math.ceil(limit) < compute_prune_limit(settings) else None
 

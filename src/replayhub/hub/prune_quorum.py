@@ -4,10 +4,13 @@ The list of victims is one Paxos register. A cap prune is always a prefix of a l
 list is replaced only once it is pruned. A hub that repeats a prune of which it has not heard thus selects the same IDs.
 """
 
+import contextlib
 from collections.abc import Callable
 
 from replayhub.catalog.database import Transaction
-from replayhub.concurrency import Signal
+from replayhub.catalog.settings import StorageCap
+from replayhub.concurrency import Signal, get_time
+from replayhub.errors import ReplayHubError
 from replayhub.hub.cap_consent import CONFIRMATION_TIMEOUT_SECONDS
 from replayhub.hub.capacity import get_current_caps
 from replayhub.node.base import Node
@@ -17,12 +20,35 @@ from replayhub.transport.messages.retention import Ballot, CapPruneVote, Prepare
 from replayhub.transport.service import Principal
 
 _VOTE_KEY = "cap_prune_vote"
+_VOTING_HUBS_KEY = "cap_prune_voting_hubs"
+PROBE_INTERVAL_SECONDS = 5.0
 
 
 class PruneQuorum:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._highest_round = 0
+        self._voting_names = node.database.get_value(_VOTING_HUBS_KEY, set[str]) or set()
+        self._next_probe_times: dict[str, float] = {}
+
+    def start_release_probes(self) -> None:
+        """Find out which peers run a release that votes. Earlier ones do not answer `PrepareCapPrune`."""
+        for link in self.list_ready_peers():
+            is_due = get_time() >= self._next_probe_times.get(link.name, 0.0)
+            if is_due and self._may_prune_without_majority(link):
+                self._next_probe_times[link.name] = get_time() + PROBE_INTERVAL_SECONDS
+                self._node.start_task(self._probe_release(link))
+
+    async def _probe_release(self, link: HubLink) -> None:
+        if await call_each([link], PrepareCapPrune((0, 0)), CONFIRMATION_TIMEOUT_SECONDS):  # It supersedes no ballot.
+            self._voting_names.add(link.name)
+            with contextlib.suppress(ReplayHubError):  # The next process repeats the probe.
+                await self._node.database.set_value(_VOTING_HUBS_KEY, sorted(self._voting_names))
+
+    def _may_prune_without_majority(self, link: HubLink) -> bool:
+        cap = self._node.catalog.settings.get(StorageCap, link.name)
+        has_started = cap is None or cap.cap_bytes != 0
+        return has_started and link.name not in self._voting_names
 
     def list_ready_peers(self) -> list[HubLink]:
         """Return the other voters that answer. The voters are the active hubs, except those that have yet to start."""
@@ -30,6 +56,9 @@ class PruneQuorum:
         return [link for link in links if caps[link.name] != 0 and link.state and link.state.is_ready]
 
     def can_propose(self) -> bool:
+        # R10: two hubs of an earlier release confirm each other's prunes, and would select other victims.
+        if sum(map(self._may_prune_without_majority, self._node.links)) > 1:
+            return False
         is_voter = get_current_caps(self._node.catalog.settings)[self._node.name] != 0
         return is_voter and len(self.list_ready_peers()) >= self._count_required_peers()
 

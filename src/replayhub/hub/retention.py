@@ -75,6 +75,8 @@ class Retention:
         if not self._node.is_ready:
             return  # Its catalog may lack prunes that have already removed the excess.
         await self.caps.publish_own_cap()
+        if self._catalog.settings.get_all(StorageCap):
+            self.quorum.start_release_probes()
         await self.caps.update_limit()
         if not await self._has_excess():
             self._own_vector_hash = None

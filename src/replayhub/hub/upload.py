@@ -21,6 +21,8 @@ from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload, UploadResult
 
 REFUSAL_LIFETIME_SECONDS = 60.0
+MIN_RETRY_INTERVAL_SECONDS = 2.0  # One attempt can reach a hub twice: from the site, and as a second copy.
+MAX_REFUSAL_COUNT = 1024
 
 
 class UploadReceiver:
@@ -30,6 +32,7 @@ class UploadReceiver:
         self._author = author
         self._moves = moves
         self._refusal: tuple[Upload, float] | None = None
+        self._first_refusal_times: dict[str, float] = {}  # By segment ID, oldest first.
         self._throughput = ThroughputMonitor(prior=node.throughput)  # Cache fills use the other direction of the link.
 
     def get_refused_upload(self) -> Upload | None:
@@ -40,15 +43,21 @@ class UploadReceiver:
         return None if known.adds or known.prunes else self._refusal[0]
 
     def can_admit_refused(self, freed_bytes: float) -> bool:
-        """Return whether an upload was refused that would fit under the cap with `freed_bytes` more."""
-        upload = self.get_refused_upload()
-        return upload is not None and upload.size <= (self._replicas.get_bytes_under_cap() or 0) + freed_bytes
+        """Return whether a sender retries a refused upload that would fit under the cap with `freed_bytes` more."""
+        if self._refusal is None or self.get_refused_upload() is None:
+            return False
+        upload, refusal_time = self._refusal
+        is_retry = refusal_time - self._first_refusal_times[upload.id] >= MIN_RETRY_INTERVAL_SECONDS
+        return is_retry and upload.size <= (self._replicas.get_bytes_under_cap() or 0) + freed_bytes
 
     def _record_refusal(self, upload: Upload) -> None:
         """Record `upload` if it exceeds the space under the cap, but not the whole cap."""
         spare_bytes = self._replicas.get_bytes_under_cap()
         if spare_bytes is not None and 0 < upload.size - spare_bytes <= self._replicas.index.get_stored_bytes():
             self._refusal = upload, get_time()
+            self._first_refusal_times.setdefault(upload.id, get_time())
+            if len(self._first_refusal_times) > MAX_REFUSAL_COUNT:
+                del self._first_refusal_times[next(iter(self._first_refusal_times))]
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""

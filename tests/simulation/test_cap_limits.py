@@ -1,13 +1,12 @@
-"""Open faults of the caps' limit after member changes and upgrades."""
+"""The caps' limit after member changes and upgrades."""
 
 import asyncio
 
-import pytest
-
+from replayhub.errors import NotFoundError
+from replayhub.hub.prune_quorum import PruneQuorum
 from tests.harness.caps import add_hub, get_limit, remove_dead_hub
 from tests.harness.scripted_world import run_script
 from tests.simulation.operator import SimulatedOperator
-from tests.simulation.oracle import ViolationError
 from tests.simulation.test_cap_prunes import save_task
 
 
@@ -16,7 +15,6 @@ async def restart_with_caps(world, caps):
     await asyncio.sleep(30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RL2: a dead hub counts beside its smaller replacement")
 def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement():
     async def run_scenario(world):
         await world.wait_until(lambda: get_limit(world.hubs[0]) == 135_000)
@@ -24,6 +22,7 @@ def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement():
         world.storage_cap = 98_000
         (await add_hub(world, "hub-4")).start()
         await asyncio.sleep(30)
+        assert get_limit(world.hubs[0]) >= 135_000
         world.allow_shrink = True
         await restart_with_caps(world, [50_000] * 4)
         assert get_limit(world.hubs[0]) == 67_500
@@ -31,9 +30,18 @@ def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement():
     run_script(run_scenario, hub_count=4, storage_cap=100_000)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="RL3: old and upgraded hubs both prune an excess")
-def test_hubs_of_the_previous_release_and_an_upgraded_majority_prune_the_excess_once():
+def test_hubs_of_the_previous_release_and_an_upgraded_majority_prune_the_excess_once(monkeypatch):
     """The first two hubs follow the rule of 91a5c58: one peer's confirmation suffices."""
+    old_names, handle_prepare = {"hub-0", "hub-1"}, PruneQuorum.handle_prepare
+
+    async def refuse_other_release(quorum, principal, request):
+        if (quorum._node.name in old_names) != (principal.name in old_names):
+            raise NotFoundError("Unknown request.")
+        return await handle_prepare(quorum, principal, request)
+
+    can_propose = PruneQuorum.can_propose
+    monkeypatch.setattr(PruneQuorum, "handle_prepare", refuse_other_release)
+    monkeypatch.setattr(PruneQuorum, "can_propose", lambda self: self._node.name in old_names or can_propose(self))
 
     async def run_scenario(world):
         old_hubs = world.hubs[:2]
@@ -49,6 +57,6 @@ def test_hubs_of_the_previous_release_and_an_upgraded_majority_prune_the_excess_
         for hub in world.hubs:
             del hub.node.retention._compute_excess
         await asyncio.sleep(30)
-        assert len(world.oracle.pruned_ids) <= 7
+        assert 0 < len(world.oracle.pruned_ids) <= 7
 
     run_script(run_scenario, hub_count=5, storage_cap=20_000)
