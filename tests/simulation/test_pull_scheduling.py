@@ -97,3 +97,28 @@ def test_backlog_is_downloaded_once_on_a_disk_smaller_than_cache_size():
         return site.get_status().downloaded_bytes / read_bytes
 
     assert run_script(run_scenario) < 1.2
+
+
+def test_handed_segments_are_downloaded_once():
+    async def run_scenario(world):
+        site, learner = set_cache_size(world, 8), Learner(world, "learner")
+        await learner.pull_ids()
+        for _ in range(8):
+            await save_segment(world)
+        entries = await learner.pull_entries()
+        await save_segment(world)
+        for entry in entries:
+            await read_segment(world, entry.id)
+        return site.get_status().downloaded_bytes / entries[0].size
+
+    assert run_script(run_scenario) <= 9
+
+
+def test_cache_keeps_a_handed_segment_only_until_it_is_read(world):
+    async def find_readers(segment_id):
+        return world.site.node.cache.find_readers(segment_id)
+
+    segment_ids = world.add_segments(2)
+    read_id = next(world.open_agent().pull()).id
+    for segment_id in segment_ids:
+        assert world.run_coroutine(find_readers(segment_id)) == (set() if segment_id == read_id else {"learner"})

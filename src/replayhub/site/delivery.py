@@ -102,6 +102,7 @@ class Deliverer:
             delivered=cursor.delivered.with_positions(positions, scan.filter),
             last_pull_time=self._node.environment.get_wall_time(),
         )
+        self._needs.record_batch(cursor.agent, batch)
         if batch:
             # R14: `handed` is durable before the response exists, so no crash can present these as unseen again. The
             # batch is stored with it, so a lost response can be repeated to the same process instead.

@@ -21,6 +21,7 @@ class _RecentPulls:
     filter_times: dict[PullFilter, float] = field(default_factory=dict)  # Least recently used first.
     order: PullOrder = "oldest"
     is_skipping: bool = False
+    unread_ids: set[str] = field(default_factory=set)  # Handed in the latest batch, and not opened yet.
 
     def list_filters(self) -> list[PullFilter]:
         return [item for item, time in self.filter_times.items() if get_time() - time < ACTIVE_AGENT_SECONDS]
@@ -47,6 +48,14 @@ class AgentNeeds:
         times[pull_filter] = get_time()
         self._pulls[agent_name] = _RecentPulls(dict(list(times.items())[-MAX_FILTER_COUNT:]), order, is_skipping)
 
+    def record_batch(self, agent_name: str, segment_ids: Iterable[str]) -> None:
+        if pulls := self._pulls.get(agent_name):
+            pulls.unread_ids = set(segment_ids)
+
+    def record_read(self, agent_name: str, segment_id: str) -> None:
+        if pulls := self._pulls.get(agent_name):
+            pulls.unread_ids.discard(segment_id)
+
     def select_needed(self, cursor: Cursor, adds_by_id: Mapping[str, Mapping[int, Add]]) -> list[str]:
         """Return the IDs that the agent has not published, rejected or been handed in its present session."""
 
@@ -61,16 +70,20 @@ class AgentNeeds:
         return [segment_id for segment_id in unknown_ids if segment_id not in published_ids]
 
     def find_needing_agents(self, segment_id: str) -> set[str]:
-        """Return the agents whose next pulls will probably take the segment."""
+        """Return the agents that have yet to read the handed segment, or whose next pulls will probably take it."""
         with contextlib.suppress(ReplayHubError):
             if adds_by_id := self._catalog.look_up([segment_id]).adds:
-                adds = adds_by_id[segment_id].values()
+                adds = adds_by_id[segment_id]
                 return {
                     name
                     for name, pulls in self._get_active_pulls().items()
-                    if not pulls.is_skipping
-                    and any(item.matches(add) for item in pulls.list_filters() for add in adds)
-                    and self.select_needed(self._cursors[name], adds_by_id)
+                    # An agent need not report its reads, but it commits only what it has read.
+                    if (segment_id in pulls.unread_ids and not self._cursors[name].committed.contains_segment(adds))
+                    or (
+                        not pulls.is_skipping
+                        and any(item.matches(add) for item in pulls.list_filters() for add in adds.values())
+                        and self.select_needed(self._cursors[name], adds_by_id)
+                    )
                 }
         return set()
 

@@ -6,6 +6,7 @@ from replayhub.segment.header import MAX_HEADER_BYTES, decode_header
 from replayhub.site.cursors import CursorStore
 from replayhub.site.delivery import create_delivery
 from replayhub.site.lost_segments import LostSegments
+from replayhub.site.needs import AgentNeeds
 from replayhub.site.outbox import Outbox
 from replayhub.site.sampling import SegmentSampler
 from replayhub.transport.messages.agent import Delivery
@@ -15,11 +16,14 @@ from replayhub.transport.service import Principal
 
 
 class ReaderRequests:
-    def __init__(self, node: Node, outbox: Outbox, cursors: CursorStore, lost_segments: LostSegments) -> None:
+    def __init__(
+        self, node: Node, outbox: Outbox, cursors: CursorStore, lost_segments: LostSegments, needs: AgentNeeds
+    ) -> None:
         self._node = node
         self._outbox = outbox
         self._cursors = cursors
         self._lost_segments = lost_segments
+        self._needs = needs
         self._sampler = SegmentSampler(node.catalog)
 
     async def handle_sample(self, _principal: Principal, request: SampleSegments) -> list[Delivery]:
@@ -39,6 +43,8 @@ class ReaderRequests:
     async def handle_locate(self, _principal: Principal, request: LocateSegment) -> Delivery:
         add = self._node.catalog.get_add(request.id)
         entry = SegmentEntry.from_add(add) if add else await self._describe_unlisted(request.id)
+        if request.agent:
+            self._needs.record_read(request.agent, request.id)
         delivery = create_delivery(self._node.cache, entry)
         delivery.downloaded_bytes = self._node.fetcher.get_progress().get(request.id, 0)
         return delivery

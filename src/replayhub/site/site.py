@@ -71,7 +71,7 @@ class Site(Node):
         self.outbox_monitor = outbox_monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
         self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
-        needs = AgentNeeds(self.name, self.catalog, self.cursors.by_agent, self.outbox.find_published)
+        self._needs = needs = AgentNeeds(self.name, self.catalog, self.cursors.by_agent, self.outbox.find_published)
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
@@ -90,7 +90,7 @@ class Site(Node):
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
         outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
-        reader_requests = ReaderRequests(self, self.outbox, self.cursors, self.lost_segments)
+        reader_requests = ReaderRequests(self, self.outbox, self.cursors, self.lost_segments, self._needs)
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self.handle_corruption_report),
