@@ -40,6 +40,7 @@ from replayhub.hub.site_reports import SiteReports
 from replayhub.hub.survey import Surveyor
 from replayhub.hub.sync import HubSync
 from replayhub.hub.topology import Topology
+from replayhub.hub.unavailable_lists import UnavailableLists
 from replayhub.hub.upload import UploadReceiver
 from replayhub.hub.upload_completion import UploadCompleter
 from replayhub.node.base import Node
@@ -89,6 +90,7 @@ class Hub(Node):
         self.auditor.break_tie = tie_breaker.prepare_replacement
         self.sync = HubSync(self, self.get_hub_state)
         self.replicas = ReplicaStore(self, options.storage_cap)
+        self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.replicas)
         self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
@@ -137,7 +139,7 @@ class Hub(Node):
             replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
             replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
-            replication.ListUnavailableSegments: Route(SITES + OPERATORS, self.surveyor.handle_list_unavailable),
+            replication.ListUnavailableSegments: Route(HUBS + SITES + OPERATORS, self.unavailable_lists.handle_list),
             ConfirmCurrentCaps: Route(HUBS, self.retention.caps.handle_confirm_caps),
             PrepareCapPrune: Route(HUBS, self.retention.quorum.handle_prepare),
             AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
@@ -240,6 +242,7 @@ class Hub(Node):
             has_peer=self.sync.has_peer(),
             is_drained=self.membership.is_drained(),
             time=self.environment.get_wall_time(),
+            peer_unavailable_counts=self.unavailable_lists.get_peer_counts(),
             unavailable_count=self.replicas.index.count_missing(UNAVAILABLE, LOST),
             lost_count=self.replicas.index.count_missing(LOST),
         )

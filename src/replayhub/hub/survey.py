@@ -10,11 +10,10 @@ from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
 from replayhub.transport.messages.admin import CheckPage, CountCopies, VerifyCopies
-from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Empty
+from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.replication import (
     AcquireReplicas,
     Holdings,
-    ListUnavailableSegments,
     ReadSmallReplicas,
     ReportSettled,
     SurveyReplicas,
@@ -179,10 +178,6 @@ class Surveyor:
         if request.should_recheck:
             await self._index.schedule_checks(holdings.held_ids)
         return holdings
-
-    async def handle_list_unavailable(self, _principal: Principal, request: ListUnavailableSegments) -> dict[str, bool]:
-        replicas = self._index.list_unavailable(request.after_id or "", MAX_BATCH_ID_COUNT)
-        return {replica.id: replica.partner == LOST for replica in replicas}
 
     async def handle_vouch(self, principal: Principal, request: VouchForReplicas) -> Holdings:
         # The requester is about to evict, so this hub must not go on counting it as a partner.

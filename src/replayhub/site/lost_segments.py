@@ -6,18 +6,21 @@ import contextlib
 from replayhub.concurrency import Signal
 from replayhub.errors import ReplayHubError
 from replayhub.node.links import HubLink, HubLinks
-from replayhub.transport.messages.replication import ListUnavailableSegments
+from replayhub.transport.messages.replication import UNAVAILABLE_IDS_PER_SECOND, ListUnavailableSegments
 
 MIN_REFRESH_SECONDS = 0.5
 MAX_REFRESH_SECONDS = 5.0  # A list can change while its counts stay equal.
-LISTED_IDS_PER_SECOND = 2000.0  # Limits what a long list costs its hub.
+UNCHANGED_IDS_PER_SECOND = 200.0  # The rate at which a list is fetched again while its counts stay equal.
+MAX_OUTAGE_SECONDS = 60.0
+RETRY_SECONDS = 2.0
 
 
 class LostSegments:
-    """Contains the IDs that a reachable hub reports as lost. That only schedules work, and never changes a cursor."""
+    """Contains the IDs that a hub reports as lost. That only schedules work, and never changes a cursor."""
 
     def __init__(self, links: HubLinks) -> None:
         self.changed = Signal()
+        self.removal_count = 0  # It rises whenever an ID may have ceased to be lost.
         self._links = links
         self._lists: dict[HubLink, dict[str, bool]] = {}  # For each unavailable ID, whether it is lost.
 
@@ -33,32 +36,64 @@ class LostSegments:
         return [segment_id for segments in self._lists.values() for segment_id in segments]
 
     async def follow_hub(self, link: HubLink) -> None:
+        counts = 0, 0
         try:
             while True:
-                with contextlib.suppress(ReplayHubError):  # The catalog mirror reports the link's failures.
-                    await self._refresh_list(link)
+                previous_counts, counts = counts, self._get_counts(link)
+                await self._refresh_list(link)
+                # A hub's cached pages can be older than its counts, so only a second fetch makes the list stable.
+                await self._wait_until_outdated(link, counts, is_stable=counts == previous_counts)
                 await asyncio.sleep(MIN_REFRESH_SECONDS)
         finally:
-            self._set_list(link, {})
+            self._lists.pop(link, None)
+            self.removal_count += 1
+
+    def _find_source(self, link: HubLink) -> tuple[HubLink, tuple[int, int]] | None:
+        """Return a hub that serves the list of `link`, and the numbers of unavailable and of lost IDs in that list."""
+        if link.is_up and link.state:
+            return link, (link.state.unavailable_count, link.state.lost_count)
+        for relay in self._links.list_reachable():
+            if relay.state and (counts := relay.state.peer_unavailable_counts.get(link.name)):
+                return relay, counts
+        return None
+
+    def _get_counts(self, link: HubLink) -> tuple[int, int]:
+        return source[1] if (source := self._find_source(link)) else (0, 0)
 
     async def _refresh_list(self, link: HubLink) -> None:
-        """Fetch the list if the hub's state announces one, and wait until it may be outdated."""
-        counts = _get_counts(link)
+        """Fetch the list. New IDs count at once, and obsolete ones are dropped at the end."""
         segments: dict[str, bool] = {}
+        lost_ids = [segment_id for segment_id, is_lost in self._lists.get(link, {}).items() if is_lost]
         after_id = None
-        while any(counts) and (page := await link.channel.call(ListUnavailableSegments(after_id))):
+        while page := await self._fetch_page(link, after_id):
             segments |= page
             after_id = max(page)
-        self._set_list(link, segments)
-        await asyncio.sleep(len(segments) / LISTED_IDS_PER_SECOND)
-        timeout_seconds = MAX_REFRESH_SECONDS if any(counts) else None
-        await self._links.changed.wait_until(lambda: _get_counts(link) != counts, timeout_seconds)
-
-    def _set_list(self, link: HubLink, segments: dict[str, bool]) -> None:
-        if segments != self._lists.get(link, {}):
-            self._lists[link] = segments
+            self._lists.setdefault(link, {}).update(page)
             self.changed.notify()
+        self._lists[link] = segments
+        self.removal_count += not all(map(segments.get, lost_ids))
 
+    async def _fetch_page(self, link: HubLink, after_id: str | None) -> dict[str, bool]:
+        """Retry until a hub answers. The page is empty if no hub announces the list any more.
 
-def _get_counts(link: HubLink) -> tuple[int, int]:
-    return (link.state.unavailable_count, link.state.lost_count) if link.is_up and link.state else (0, 0)
+        A long list outlasts a short outage. Otherwise pulls would request each of its segments from the restarted hub.
+        """
+        timeout_seconds = min(MAX_OUTAGE_SECONDS, len(self._lists.get(link, ())) / UNCHANGED_IDS_PER_SECOND)
+        while True:
+            await self._links.changed.wait_until(lambda: self._find_source(link), timeout_seconds)
+            source, counts = self._find_source(link) or (link, (0, 0))
+            if not any(counts):
+                return {}
+            with contextlib.suppress(ReplayHubError):  # The catalog mirror reports the link's failures.
+                return await source.channel.call(
+                    ListUnavailableSegments(after_id, None if source is link else link.name)
+                )
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def _wait_until_outdated(self, link: HubLink, counts: tuple[int, int], *, is_stable: bool) -> None:
+        id_count = len(self._lists[link])
+        await asyncio.sleep(id_count / UNAVAILABLE_IDS_PER_SECOND)
+        timeout_seconds = MAX_REFRESH_SECONDS + (id_count / UNCHANGED_IDS_PER_SECOND if is_stable else 0)
+        await self._links.changed.wait_until(
+            lambda: self._get_counts(link) != counts, timeout_seconds if id_count or any(counts) else None
+        )

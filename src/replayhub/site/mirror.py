@@ -41,7 +41,12 @@ class CatalogMirror:
         return sorted(self._node.links.list_reachable(), key=get_rank)
 
     async def maintain_link(self, link: HubLink) -> None:
-        await self._node.follower.follow_hub(link, self._poll_hub, self._node.throughput.is_saturated)
+        await self._node.follower.follow_hub(link, self._poll_hub, self._node.throughput.is_saturated, self._is_served)
+
+    def _is_served(self) -> bool:
+        """Return whether this site is ready, and reaches a hub that has a peer."""
+        links = self._node.links.list_reachable()
+        return self._node.is_ready and any(link.state and link.state.has_peer for link in links)
 
     async def _poll_hub(self, link: HubLink) -> None:
         follower, changed = self._node.follower, self._node.links.changed

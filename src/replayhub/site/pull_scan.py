@@ -53,7 +53,9 @@ class PullScan:
     ) -> None:
         self.filter = pull_filter
         self.skipped = BitMap64()  # Positions that need no delivery under `filter`, and are not in the cursor yet.
-        self.lost = BitMap64()  # No hub has a copy. They stay unseen, and the next pull looks at them again.
+        self.lost: BitMap64 = BitMap64()  # No hub has a copy. They stay unseen.
+        # A later pull examines them again only if these values have changed.
+        self._lost_conditions: object = pull_filter, lost_ids.removal_count, set(cursor.rejections)
         self._catalog = catalog
         self._cache = cache
         self._prefetcher = prefetcher
@@ -65,6 +67,9 @@ class PullScan:
         self._listed: BitMap64 = catalog.add_positions.copy()
         self._arrived = self._listed - previous._listed if previous else self._listed  # Since the previous pull.
         self._unexamined = self._listed - cursor.delivered.get_covered(pull_filter)
+        if previous and previous._lost_conditions == self._lost_conditions:
+            self.lost = (previous.lost & self._unexamined) - prefetcher.fetched_positions
+            self._unexamined -= self.lost
         self._window: dict[str, Candidate] = {}  # In delivery order.
         # R17: their download failed. They wait here, also across pulls, until the other failed ones had their retry.
         self._deferred = self._unexamined & prefetcher.deferred_positions

@@ -9,6 +9,7 @@ from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, 
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus, Timestamp
 from replayhub.transport.messages.sync import DiskVersion, HubState
 
+UNAVAILABLE_IDS_PER_SECOND = 2000.0  # Limits how often a site fetches a long list, and how often a hub reads it.
 MAX_SMALL_REPLICA_COUNT = 128
 
 
@@ -57,6 +58,7 @@ class ListUnavailableSegments(Request[dict[str, bool]]):
     """
 
     after_id: SegmentId | None = None
+    hub_name: Name | None = None  # Asks for the list of this hub in `HubState.peer_unavailable_counts` instead.
 
 
 class ReadSmallReplicas(Request[dict[str, bytes]]):

@@ -32,6 +32,7 @@ class HubState(msgspec.Struct, frozen=True):
     time: Timestamp | None = None  # By its own clock.
     unavailable_count: Count = 0  # The length of its `ListUnavailableSegments`.
     lost_count: Count = 0  # The lost ones among those.
+    peer_unavailable_counts: dict[str, tuple[Count, Count]] = {}  # Both counts of each reachable peer, unless 0.
 
 
 class HubSignature(msgspec.Struct, frozen=True, array_like=True):
