@@ -73,7 +73,13 @@ def test_available_set_does_not_shrink_on_failover_to_a_lagging_hub(start_networ
 
     wait_until(check_available_set)
     network.wait_until_listed(later_ids, lagging_hubs)
-    network.sites[0].restart()
+    (site,) = network.sites
+    site.kill()
+    site.start()
+    wait_until(lambda: site.get_status().waiting_for == [hub.name for hub in current_hubs])
+    with pytest.raises(UnavailableError, match="rolled back"):  # Only `current_hubs` could reveal some snapshots.
+        site.list_segment_ids()
+    current_hubs[0].start()
     assert check_available_set()
 
 

@@ -209,7 +209,9 @@ class FaultInjector:
         machine.replace_disk(snapshot)
         machine.disk.is_stale = False
         await self._restart_later(machine)
-        while machine.name in self._world.machines and not (machine.node and machine.node.is_ready):
+        while machine.name in self._world.machines and not (
+            machine.node and machine.node.is_ready and machine.node.rollback_check.is_confirmed
+        ):
             await asyncio.sleep(0.1)
         self._losses.unchecked_rollback_count -= 1
 

@@ -90,9 +90,10 @@ class SimulatedOperator:
         request = RemoveHub(hub.name, is_dead=True, abandon_last_copies=is_forced)
         self._dead_removals.append(request)
         while refusal := await self._request_change(request):
-            # Only the dead hub could end these two refusals.
+            # Only the dead hub could end these three refusals.
             recovering = [other.node for other in self._world.hubs if other.node and other.node.disk.is_recovering]
             request.abandon_last_copies |= any(hub.name in node.readiness.list_awaited_hubs() for node in recovering)
+            request.abandon_last_copies |= "has not answered since the start of" in refusal
             if "removed without a check" in refusal:
                 was_forced = any(item.abandon_last_copies and item is not request for item in self._dead_removals)
                 self._oracle.require(was_forced, f"R13: no other removal was forced, but {refusal}")

@@ -7,6 +7,7 @@ from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
+from replayhub.hub.hub import Hub
 from replayhub.transport.messages.admin import AddHub, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
 from tests.simulation.cap_oracle import CapOracle
@@ -77,7 +78,9 @@ class Oracle:
 
         def check_step():
             nonlocal checked_state
-            if checked_state != (state := (node.database.commit_count, node.is_ready)):
+            if checked_state != (
+                state := (node.database.commit_count, node.is_ready, node.rollback_check.is_confirmed)
+            ):
                 checked_state = state
                 self._check_catalog(node)
                 self._observe_live_ids()
@@ -122,10 +125,12 @@ class Oracle:
         covered_ids = list_covered_ids(self._add_dots, heads)
         self._shown_ids[node.name] |= live_ids
         self._shown_pruned_ids[node.name] |= pruned_ids
+        self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
+        if isinstance(node, Hub) and not node.rollback_check.is_confirmed:
+            return  # R11: it refuses to list.
         self.require(not self._shown_pruned_ids[node.name] & live_ids, f"P5: {node.name} lists a pruned segment")
         self.require(self._shown_pruned_ids[node.name] <= pruned_ids, f"P5: {node.name} forgot a prune")
         self.require(self._shown_ids[node.name] <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")
-        self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
 
     def _observe_cap(self, hub_name, cap_bytes, *, has_consent, is_dead=False):
         self._caps.observe_cap(hub_name, cap_bytes, has_consent=has_consent, is_dead=is_dead)

@@ -35,9 +35,10 @@ def describe_state(status: HubStatus | SiteStatus) -> str:
     return f"{status.name} is {status.state}{suffix}."
 
 
-def _list_limitations(status: HubStatus) -> tuple[bool, bool, bool]:
-    """Return whether a hub is not ready, reaches no peer, and runs an earlier release: the most severe first."""
-    return status.state != "ready", not any(link.is_up for link in status.links), not status.supports_change_versions
+def _list_limitations(status: HubStatus) -> tuple[bool, ...]:
+    """Return whether a hub is not ready, reaches no peer, cannot list, and runs an earlier release: worst first."""
+    has_peer = any(link.is_up for link in status.links)
+    return status.state != "ready", not has_peer, bool(status.unanswered_hubs), not status.supports_change_versions
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,7 @@
 from replayhub.catalog.records import Dot, Kind
 from replayhub.catalog.vectors import covers
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.catch_up import catch_up_with_members
+from replayhub.hub.catch_up import catch_up_with_members, list_unconfirmed_hubs
 from replayhub.hub.sync import HubSync
 from replayhub.node import audit
 from replayhub.node.base import Node, parse_page_token
@@ -32,6 +32,7 @@ class CatalogRequests:
         self._sync = sync
 
     async def handle_list(self, _principal: Principal, request: ListSegments) -> SegmentPage:
+        self._node.check_disk_confirmed()
         return self._node.list_segments(request)
 
     async def handle_look_up(self, _principal: Principal, request: LookUpSegments) -> SegmentLookup:
@@ -40,7 +41,7 @@ class CatalogRequests:
         return SegmentLookup(entries, list(lookup.prunes))
 
     async def handle_catch_up(self, _principal: Principal, _request: CatchUpCatalog) -> list[str]:
-        return await catch_up_with_members(self._node)
+        return await catch_up_with_members(self._node, lambda name: not list_unconfirmed_hubs(self._node, name))
 
     async def handle_prune(self, principal: Principal, request: PruneSegments) -> Dot | None:
         # R2: this returns only once each ID has a prune in effect, which is on two hubs.

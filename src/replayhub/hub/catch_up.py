@@ -11,7 +11,13 @@ from replayhub.node.links import HubLink
 SYNC_TIMEOUT_SECONDS = 5.0
 
 
-async def catch_up_with_members(node: Node, may_skip: Callable[[str], bool] = lambda _name: True) -> list[str]:
+def list_unconfirmed_hubs(node: Node, absent_name: str) -> list[str]:
+    """Return the hubs that may have lost records and replicas in a rollback that only `absent_name` can reveal."""
+    names = [link.name for link in node.links if link.name != absent_name and link.state and link.state.is_unconfirmed]
+    return names if node.rollback_check.is_confirmed else sorted([node.name, *names])
+
+
+async def catch_up_with_members(node: Node, may_skip: Callable[[str], bool]) -> list[str]:
     """Return no names once `node` holds every record that was in effect at the call, or else the hubs that it lacks.
 
     R2: such a record is on two hubs, so one hub that `may_skip` accepts can be skipped if all others have sent their

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from replayhub.catalog.database import Database
 from replayhub.errors import StorageFullError
+from replayhub.hub.disk_state_copies import DiskStateCopies
 from replayhub.node.links import HubLink, HubLinks
 from replayhub.transport.messages.recovery import DiskState, SwapDiskState, WitnessedDisk
 from replayhub.transport.service import Principal
@@ -31,16 +32,24 @@ class DiskStates:
     """The hub neither orders nor interprets states. A forged one costs its node one recovery, and is then replaced."""
 
     def __init__(self, database: Database, links: HubLinks) -> None:
+        self.copies = DiskStateCopies(database)
         self._database = database
         self._links = links
-        self._states: dict[str, DiskState] = {}
+        self._states: dict[str, DiskState | None] = {}
+
+    def get_state(self, node_name: str) -> DiskState | None:
+        if node_name not in self._states:
+            self._states[node_name] = self._database.get_value(f"disk_state/{node_name}", DiskState)
+        return self._states[node_name]
+
+    def get_witnessed(self, node_name: str) -> WitnessedDisk:
+        synced = next((link.witnessed_disk for link in self._links if link.name == node_name), None)
+        return WitnessedDisk(self.get_state(node_name), synced, self.copies.list_states(node_name))
 
     async def handle_swap(self, principal: Principal, request: SwapDiskState) -> WitnessedDisk:
-        key = f"disk_state/{principal.name}"
-        stored = self._states.get(key) or self._database.get_value(key, DiskState)
-        synced = self._links.get_link(principal.name).witnessed_disk if principal.role == "hub" else None
-        if stored is None or stored == request.expected:
-            self._states[key] = request.state
+        witnessed = self.get_witnessed(principal.name)
+        if witnessed.stored is None or witnessed.stored == request.expected:
+            self._states[principal.name] = request.state
             with contextlib.suppress(StorageFullError):  # Full hubs must not keep other nodes from starting.
-                await self._database.set_value(key, request.state)
-        return WitnessedDisk(stored, synced)
+                await self._database.set_value(f"disk_state/{principal.name}", request.state)
+        return witnessed

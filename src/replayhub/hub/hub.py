@@ -20,7 +20,8 @@ from replayhub.hub.authorization import act_for_principal
 from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
 from replayhub.hub.census import Census
-from replayhub.hub.disk_states import DiskStates, ProgressFilter
+from replayhub.hub.disk_gossip import DiskGossip
+from replayhub.hub.disk_states import ProgressFilter
 from replayhub.hub.download_rate import DownloadRateController
 from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
@@ -106,6 +107,7 @@ class Hub(Node):
         self.census = Census(self, self.replicas.index, self.surveyor, topology, self.scrubber.adopt_all_files)
         self.pass_monitor = PassMonitor()
         self.readiness = Readiness(self, self.scrubber.adopt_all_files)
+        self.disk_gossip = DiskGossip(self, self.sync.check_peer_access)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.reports = SiteReports(self, self.author)
@@ -133,7 +135,9 @@ class Hub(Node):
             sync.GetRecords: Route(HUBS + SITES, catalog.handle_get_records),
             sync.GetRangeHashes: Route(HUBS + SITES, catalog.handle_get_range_hashes),
             recovery.GetRemovalSync: Route(SITES, self.removal_syncs.handle_get),
-            recovery.SwapDiskState: Route(HUBS + SITES, DiskStates(self.database, self.links).handle_swap),
+            recovery.SwapDiskState: Route(HUBS + SITES, self.disk_gossip.states.handle_swap),
+            recovery.RelayDiskInquiry: Route(SITES, self.disk_gossip.handle_inquiry),
+            recovery.ExchangeDiskEvidence: Route(HUBS, self.disk_gossip.handle_exchange),
             replication.SurveyReplicas: Route(HUBS, self.surveyor.handle_survey),
             replication.VouchForReplicas: Route(HUBS, self._handle_vouch),
             replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
@@ -177,7 +181,8 @@ class Hub(Node):
         return [
             self.links.run_for_each(self.sync.maintain_link),
             self.links.run_for_each(self.removal_syncs.track_peer),
-            self.rollback_check.run(progress.consume_change),
+            self.rollback_check.run(progress.consume_change, max_unanswered_count=0),
+            self.disk_gossip.run(),
             self.readiness.complete_startup(),
             self.scheduler.grant_turns(),
             repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
@@ -238,6 +243,7 @@ class Hub(Node):
             disk=self.disk.get_version(),
             is_ready=self.is_ready,
             is_recovering=self.disk.is_recovering,
+            is_unconfirmed=not self.rollback_check.is_confirmed,
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),
             is_drained=self.membership.is_drained(),
@@ -280,6 +286,8 @@ class Hub(Node):
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
         if not is_peer:
             self.check_ready()
+        if principal.role == "operator":  # A site asks only for what its own catalog lists.
+            self.check_disk_confirmed()
         await self.sync.check_peer_access(principal)
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
@@ -318,6 +326,7 @@ class Hub(Node):
             **self.get_common_status(),
             state=self._get_state_name(),
             waiting_for=[] if self.is_ready else self.readiness.list_awaited_hubs(),
+            unanswered_hubs=self.rollback_check.list_unanswered_hubs(),
             replica_count=sum(group.replica_count for group in held),
             replica_bytes=self.replicas.index.get_stored_bytes(),
             reclaimable_cache_bytes=self.cache.used_bytes if self.cache.shares_disk else 0,

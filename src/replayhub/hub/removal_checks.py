@@ -7,7 +7,7 @@ from replayhub.catalog.records import Add
 from replayhub.catalog.vectors import covers
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, OverloadedError
-from replayhub.hub.catch_up import SYNC_TIMEOUT_SECONDS, catch_up_with_members
+from replayhub.hub.catch_up import SYNC_TIMEOUT_SECONDS, catch_up_with_members, list_unconfirmed_hubs
 from replayhub.hub.survey import Surveyor
 from replayhub.node.base import Node
 from replayhub.node.placement import COPY_COUNT
@@ -65,6 +65,12 @@ class LastCopyCheck:
         if scan.last_copy_count:
             count = format_count(scan.last_copy_count, "segment")
             raise ConflictError(f"{dead_name} may hold the last copy of {count}. {ABANDON_REMEDY}")
+        if names := list_unconfirmed_hubs(self._node, dead_name):
+            raise ConflictError(
+                f"Every listed segment has a copy without {dead_name}. But it has not answered since the start of "
+                f"{', '.join(names)}, so it may hold the last copy of what a rollback to a snapshot removed there. "
+                f"{ABANDON_REMEDY} If no hub was rolled back, that abandons nothing."
+            )
 
     async def _sync_with_survivors(self, dead_name: str) -> None:
         """Return once two survivors hold every record, so that R2 still holds after the removal."""

@@ -1,6 +1,8 @@
 """Asks the hubs whether they have seen a later state of this node's disk, and has them store the present one.
 
 A snapshot or a directory that was moved back looks intact from the inside, so only another node can reveal it.
+Hubs copy each stored state to their peers, so a site needs the answers of all hubs but one. A hub can acknowledge a
+record with any single peer, so it needs those of all others. Hubs relay the answers that a node cannot get directly.
 """
 
 import asyncio
@@ -8,54 +10,90 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 from replayhub.concurrency import gather_all, repeat_forever
-from replayhub.errors import NotFoundError
+from replayhub.errors import NotFoundError, ReplayHubError
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.node.links import HubLink, HubLinks
-from replayhub.transport.messages.recovery import DiskState, SwapDiskState, WitnessedDisk
+from replayhub.transport.messages.recovery import DiskState, RelayDiskInquiry, SwapDiskState, WitnessedDisk
 
 ANSWER_TIMEOUT_SECONDS = 2.0
 RECONNECTION_TIMEOUT_SECONDS = 0.5
+REACHABLE_HUB_TIMEOUT_SECONDS = 5.0
+INQUIRY_INTERVAL_SECONDS = 0.25
 PROGRESS_INTERVAL_SECONDS = 1.0
 
 
 class RollbackCheck:
     def __init__(self, disk: DiskIdentity, links: HubLinks) -> None:
         self.is_complete = False  # Every reachable hub, and at least one, has answered. A recovery may have begun.
+        self.is_confirmed = False  # So have enough hubs to reveal any rollback that can be revealed.
         self.hub_checks: list[Callable[[HubLink], Awaitable[None]]] = []  # Further evidence, read once from each hub.
         self._disk = disk
         self._links = links
         self._stored_states: dict[HubLink, DiskState] = {}
-        self._is_offline = False  # No hub answered the first attempt.
+        self._witness_names: set[str] = set()  # The hubs whose direct or relayed answers this process has checked.
+        self._has_attempted = False
 
-    async def run(self, needs_progress: Callable[[HubLink], bool] = lambda _link: False) -> None:
+    async def run(self, needs_progress: Callable[[HubLink], bool], max_unanswered_count: int) -> None:
         """Every hub learns of each process and generation. One that `needs_progress` also learns of later commits."""
         await gather_all(
-            self._complete_check(),
+            self._complete_check(max_unanswered_count),
             self._links.run_for_each(lambda link: repeat_forever(lambda: self._update_hub(link, needs_progress))),
         )
 
     async def wait_for_first_attempt(self) -> None:
-        await self._links.changed.wait_until(lambda: self.is_complete or self._is_offline, ANSWER_TIMEOUT_SECONDS)
+        await self._links.changed.wait_until(lambda: self._has_attempted, ANSWER_TIMEOUT_SECONDS)
 
     async def wait_for_reachable_hubs(self) -> None:
-        await self._links.changed.wait_until(lambda: all(map(self._has_answered, self._links.list_reachable())))
+        """The wait is bounded, because a hub with a stalled disk is reachable and cannot store a state."""
+        await self._links.changed.wait_until(
+            lambda: all(map(self._has_answered, self._links.list_reachable())), REACHABLE_HUB_TIMEOUT_SECONDS
+        )
+
+    def list_unanswered_hubs(self) -> list[str]:
+        """Return the hubs whose answers this node lacks, until it has enough."""
+        return [] if self.is_confirmed else [link.name for link in self._links if link.name not in self._witness_names]
+
+    async def relay_inquiries(
+        self, send_inquiry: Callable[[RelayDiskInquiry], Awaitable[dict[str, WitnessedDisk]]]
+    ) -> None:
+        """If the direct answers do not suffice, collect the others with `send_inquiry`."""
+        await self._links.changed.wait_until(lambda: self._has_attempted)
+        while not self.is_confirmed:
+            with contextlib.suppress(ReplayHubError):  # The hub is unavailable, or not upgraded yet.
+                answers = await send_inquiry(RelayDiskInquiry(self._disk.get_version().incarnation))
+                for hub_name, witnessed in answers.items():
+                    await self._check_answer(witnessed, hub_name)
+                    self._witness_names.add(hub_name)
+                self._links.changed.notify()
+            await asyncio.sleep(INQUIRY_INTERVAL_SECONDS)
+
+    async def relay_through_hub(self, link: HubLink) -> None:
+        async def send_inquiry(request: RelayDiskInquiry) -> dict[str, WitnessedDisk]:
+            return await link.channel.call(request, REACHABLE_HUB_TIMEOUT_SECONDS) if link.is_up else {}
+
+        await self.relay_inquiries(send_inquiry)
 
     def _has_answered(self, link: HubLink) -> bool:
         return link in self._stored_states
 
-    async def _complete_check(self) -> None:
+    async def _complete_check(self, max_unanswered_count: int) -> None:
         links, changed = self._links, self._links.changed
         await changed.wait_until(
             lambda: all(self._has_answered(link) or link.error for link in links), ANSWER_TIMEOUT_SECONDS
         )
-        if not self._stored_states:
-            self._is_offline = True
+        if not self._witness_names:
+            self._has_attempted = True
             changed.notify()
-            await changed.wait_until(lambda: self._stored_states)
+            await changed.wait_until(lambda: self._witness_names)
             # After an outage the links return one by one, and the first hub may know the least.
             await changed.wait_until(lambda: all(map(self._has_answered, links)), RECONNECTION_TIMEOUT_SECONDS)
         await self.wait_for_reachable_hubs()
-        self.is_complete = True
+        self.is_complete = self._has_attempted = True
+        changed.notify()
+        if len(self.list_unanswered_hubs()) > max_unanswered_count:
+            await changed.wait_until(lambda: len(self.list_unanswered_hubs()) <= max_unanswered_count)
+            await self.wait_for_reachable_hubs()
+        self.is_confirmed = True
         changed.notify()
 
     async def _update_hub(self, link: HubLink, needs_progress: Callable[[HubLink], bool]) -> None:
@@ -65,6 +103,7 @@ class RollbackCheck:
         if not self._has_answered(link):
             await gather_all(*(check_hub(link) for check_hub in self.hub_checks))
         state = self._stored_states[link] = await self._swap_state(link)
+        self._witness_names.add(link.name)
         self._links.changed.notify()
         while link.session == session and self._disk.generation == state.version.generation:
             await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
@@ -78,8 +117,12 @@ class RollbackCheck:
             state, witnessed = self._disk.get_state(), WitnessedDisk()
             with contextlib.suppress(NotFoundError):  # A hub that is not upgraded yet stores no states.
                 witnessed = await link.channel.call(SwapDiskState(state, expected))
-            await self._disk.check_witness(witnessed.synced, link.name)
+            await self._check_answer(witnessed, link.name)
             if witnessed.stored is None or witnessed.stored == expected:
                 return state
-            await self._disk.check_stored_state(witnessed.stored, link.name)
             expected = witnessed.stored
+
+    async def _check_answer(self, witnessed: WitnessedDisk, hub_name: str) -> None:
+        await self._disk.check_witness(witnessed.synced, hub_name)
+        for state in filter(None, [witnessed.stored, *witnessed.copies]):
+            await self._disk.check_stored_state(state, hub_name)

@@ -26,7 +26,7 @@ CATCH_UP_TIMEOUT_SECONDS = 10.0
 def is_registered(node: Node) -> bool:
     """Return whether two hubs know that this site hands out segments, and its cursors account for all that it has."""
     registration = node.catalog.settings.get(SiteRegistration, node.name)
-    if registration is None or not node.rollback_check.is_complete:
+    if registration is None or not node.rollback_check.is_confirmed:
         return False
     return registration.disk_generation == node.disk.generation or node.disk.recovery_count > 0
 

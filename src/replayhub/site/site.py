@@ -136,7 +136,8 @@ class Site(Node):
             self.links.run_for_each(self.mirror.maintain_link),
             self.links.run_for_each(self.lost_segments.follow_hub),
             repeat_forever(Reuploader(self, self.lost_segments, self.uploader).reupload_cached),
-            self.rollback_check.run(lambda link: self.mirror.rank_hubs()[:1] == [link]),
+            self.rollback_check.run(lambda link: self.mirror.rank_hubs()[:1] == [link], max_unanswered_count=1),
+            self.links.run_for_each(self.rollback_check.relay_through_hub),
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
@@ -170,6 +171,9 @@ class Site(Node):
             return f"is recovering, and must catch up with all hubs but one. Outstanding: {awaited_names}"
         if not self.rollback_check.is_complete:
             return "is starting, and has yet to ask a hub whether its disk was rolled back"
+        if not self.rollback_check.is_confirmed:
+            names = ", ".join(self.rollback_check.list_unanswered_hubs()) or "none"
+            return f"is starting, and must ask all hubs but one whether its disk was rolled back. Outstanding: {names}"
         return None
 
     def get_hub_state(self) -> None:
@@ -257,10 +261,11 @@ class Site(Node):
     def get_status(self) -> status.SiteStatus:
         rates = self.fetcher.meter.get_bytes_per_second(), self.options.download_bytes_per_second
         has_started = self.mirror.has_caught_up and is_registered(self)
+        unanswered_names = self.rollback_check.list_unanswered_hubs()
         return status.SiteStatus(
             **self.get_common_status(),
             state="recovering" if self.disk.is_recovering else "ready" if has_started else "starting",
-            waiting_for=self.recovery.list_awaited_hubs() if self.disk.is_recovering else [],
+            waiting_for=self.recovery.list_awaited_hubs() if self.disk.is_recovering else unanswered_names,
             outbox_count=len(self.outbox.entries),
             outbox_bytes=self.outbox.used_bytes,
             outbox_faults=self.outbox_monitor.get_faults(),

@@ -10,6 +10,8 @@ from replayhub.transport.messages.base import Count, Request
 from replayhub.transport.messages.sync import DiskVersion
 
 MAX_SUPERSEDED_COUNT = 64
+MAX_STATE_COPY_COUNT = 8
+MAX_INQUIRY_LIFETIME_SECONDS = 20.0
 
 
 class DiskState(msgspec.Struct, frozen=True):
@@ -21,6 +23,7 @@ class DiskState(msgspec.Struct, frozen=True):
 class WitnessedDisk(msgspec.Struct):
     stored: DiskState | None = None  # Before this request.
     synced: DiskVersion | None = None  # Of a hub: the version in its latest sync response to this one.
+    copies: Annotated[list[DiskState], msgspec.Meta(max_length=MAX_STATE_COPY_COUNT)] = []  # From the hub's peers.
 
 
 class SwapDiskState(Request[WitnessedDisk]):
@@ -28,6 +31,30 @@ class SwapDiskState(Request[WitnessedDisk]):
 
     state: DiskState
     expected: DiskState | None = None
+
+
+class RelayDiskInquiry(Request[dict[str, WitnessedDisk]]):
+    """Asks all hubs, through this one, what they have seen of the site's disk. Returns the answers so far, by hub."""
+
+    nonce: Count  # Chosen by the site's process, so that no answer precedes its start.
+
+
+class DiskInquiry(msgspec.Struct):
+    node: Name
+    nonce: Count
+    lifetime_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_INQUIRY_LIFETIME_SECONDS)]
+    answers: dict[Name, WitnessedDisk]
+
+
+class DiskEvidence(msgspec.Struct):
+    states: dict[Name, DiskState]  # As the named nodes stored them at the sender.
+    inquiries: list[DiskInquiry]
+    can_dial: bool  # The sender's own link to the receiver is up.
+
+
+class ExchangeDiskEvidence(Request[DiskEvidence]):
+    evidence: DiskEvidence
+    needs_states: bool = False  # Otherwise, a hub that can dial the requester sends its states in its own requests.
 
 
 class RemovalSync(msgspec.Struct):
