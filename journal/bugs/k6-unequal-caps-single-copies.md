@@ -8,3 +8,9 @@
   small additional hub lower the limit. We rejected it on paper. A network of two hubs has the same exposure.
 - **Test:** `tests/simulation/test_full_network.py::test_very_unequal_caps_keep_two_copies_after_the_loss_of_a_large_hub`,
   expected to fail.
+
+## Given up
+
+A second model checked the argument. Two copies on the two survivors put every segment on the small hub, which holds 1 MB. So
+any design that restores two copies retains at most 1 MB, or exceeds that cap. It must prune the other 8 MB either before the
+loss, which an upgrade would do without consent, or after it, which R10 forbids. Both delete what K6 only endangers.

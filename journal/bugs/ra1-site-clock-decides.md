@@ -7,5 +7,13 @@
 - **Fix:** the bounds stay within the hubs' readings.
 - **Test:** `tests/network/test_unheard_clocks.py::test_one_site_clock_does_not_overrule_hubs_that_agree`.
 - **Cost:** the bounds need one right clock among the hubs that are heard.
-- **Still open:** one fast *hub* clock has the same effect (`tests/known_issues/test_fast_clocks.py`). A suggested fix is to store
-  both bounds in each add, and to prune only what is certain to match.
+
+## One fast hub clock
+
+- **Symptom:** with half of the nodes unheard, it dated segments late too, and `prune --since` destroyed them.
+- **Fix:** if the bounds differ by over a minute, the add also stores `earliest_time`. A time range selects a segment only if it
+  contains both times. `prune --since` and `--until` name the other candidates, and exit with 1.
+- **Test:** `tests/network/test_unheard_clocks.py::test_prune_by_time_keeps_and_names_a_segment_of_uncertain_time`.
+- **Cost:** an add grows by 1 byte, or by 9 with the time. The validators and decoders of 0.1.0 and 91a5c58 accept and ignore it,
+  so the protection needs upgraded hubs for both the save and the prune. Those prunes scan the catalog twice.
+- **Given up:** the late time itself, as for [CO6](co6-half-of-clocks-ahead.md#given-up).

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from replayhub.errors import NotFoundError
 from replayhub.hub.prune_quorum import PruneQuorum
 from tests.harness.caps import add_hub, get_limit, remove_dead_hub
@@ -15,10 +17,14 @@ async def restart_with_caps(world, caps):
     await asyncio.sleep(30)
 
 
-def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement():
+UNPAIRED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="RL2: an unchecked removal has no successors")
+
+
+@pytest.mark.parametrize("abandon_last_copies", [False, pytest.param(True, marks=UNPAIRED)])
+def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement(abandon_last_copies):
     async def run_scenario(world):
         await world.wait_until(lambda: get_limit(world.hubs[0]) == 135_000)
-        await remove_dead_hub(world, world.hubs[3])
+        await remove_dead_hub(world, world.hubs[3], abandon_last_copies=abandon_last_copies)
         world.storage_cap = 98_000
         (await add_hub(world, "hub-4")).start()
         await asyncio.sleep(30)

@@ -222,3 +222,12 @@ def test_full_network_saves_large_segments_while_a_hub_is_down():
             await world.wait_until(lambda upload=upload: upload.id in world.oracle.saved_ids)
 
     run_script(run_scenario, hub_count=4, storage_cap=50_000)
+
+
+def test_repeated_upload_needs_no_space_under_the_cap():
+    async def run_scenario(world):
+        upload = create_sized_upload(world, 0, 60_000)
+        await upload_until_saved(world, upload)
+        assert (await upload_until_saved(world, upload)).status == "saved"
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)

@@ -71,22 +71,22 @@ class ReplicaStore:
             return None
         return self._storage_cap - self.index.get_stored_bytes() - self._reserved_bytes
 
-    def get_spare_bytes(self) -> int:
+    def get_spare_bytes(self, replaced_bytes: int = 0) -> int:
         cache = self._node.cache
         disk_bytes = self._files.get_spare_bytes() + (cache.used_bytes if cache.shares_disk else 0)
         cap_bytes = self.get_bytes_under_cap()
-        return disk_bytes if cap_bytes is None else min(disk_bytes, cap_bytes)
+        return disk_bytes if cap_bytes is None else min(disk_bytes, cap_bytes + replaced_bytes)
 
-    def _check_space(self, size: int) -> None:
+    def _check_space(self, size: int, replaced_bytes: int = 0) -> None:
         self._check_active()
         self._last_requested_bytes, self._last_request_time = size, get_time()
-        if size > self.get_spare_bytes():
+        if size > self.get_spare_bytes(replaced_bytes):
             # R10: a full hub refuses. It never prunes to admit a transfer.
             raise StorageFullError(f"Hub {self._node.name} has no space for {size} bytes on its disk or under its cap.")
 
     @contextlib.asynccontextmanager
-    async def _reserve_space(self, size: int) -> AsyncIterator[None]:
-        self._check_space(size)
+    async def _reserve_space(self, size: int, replaced_bytes: int = 0) -> AsyncIterator[None]:
+        self._check_space(size, replaced_bytes)
         self._reserved_bytes += size
         try:
             await self._node.cache.reclaim_space(0, extra_disk_bytes=size)
@@ -102,7 +102,12 @@ class ReplicaStore:
     async def create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
         validate_size(upload.size)
         self._node.catalog.check_not_pruned(upload.id)
-        async with self._reserve_space(upload.size), self._files.create_incoming(upload.id, upload.size) as incoming:
+        # A sender that missed the response repeats the upload, which replaces the file that the cap counts already.
+        replaced_bytes = sum(row.size for row in self.index.get_replicas([upload.id]) if row.state == ReplicaState.HELD)
+        async with (
+            self._reserve_space(upload.size, replaced_bytes),
+            self._files.create_incoming(upload.id, upload.size) as incoming,
+        ):
             yield incoming
 
     async def store_replica(self, incoming: IncomingSegment, upload: Upload, chunks: AsyncIterable[Chunk]) -> None:
