@@ -114,6 +114,21 @@ def test_handed_segments_are_downloaded_once():
     assert run_script(run_scenario) <= 9
 
 
+def test_lookahead_does_not_evict_the_handed_batch():
+    async def run_scenario(world):
+        site, learner = set_cache_size(world, 8), Learner(world, "learner")
+        await learner.pull_ids()
+        for _ in range(10):
+            await save_segment(world)
+        read_bytes = 0
+        async for entry in learner.iterate_entries():
+            await asyncio.sleep(1)
+            read_bytes += len(await read_segment(world, entry.id))
+        assert site.get_status().downloaded_bytes == read_bytes
+
+    run_script(run_scenario)
+
+
 def test_cache_keeps_a_handed_segment_only_until_it_is_read(world):
     async def find_readers(segment_id):
         return world.site.node.cache.find_readers(segment_id)

@@ -75,6 +75,7 @@ class PullScan:
         self._deferred = self._unexamined & prefetcher.deferred_positions
         self._unexamined -= self._deferred
         self._overtaken_count = 0  # The candidates whose share of the latest batch went to later, cached ones.
+        self._batch_bytes = 0  # Of the latest batch, which the agent has yet to read.
         self.retry_deferred()
 
     def __contains__(self, segment_id: str) -> bool:
@@ -166,6 +167,7 @@ class PullScan:
     def mark_delivered(self, segment_ids: Collection[str]) -> None:
         self.skipped = BitMap64()
         self._overtaken_count = sum(key not in segment_ids for key in itertools.islice(self._window, len(segment_ids)))
+        self._batch_bytes = sum(self._window[segment_id].add.size for segment_id in segment_ids)
         for segment_id in segment_ids:
             self._round_robin.record_delivery(self._window.pop(segment_id).add)
 
@@ -175,12 +177,15 @@ class PullScan:
             self.lost.add(self._window.pop(segment_id).positions[0])
         for segment_id in list(filter(self._prefetcher.has_failed_recently, self._window)):
             self._deferred.update(self._window.pop(segment_id).positions)
-        jobs, remaining_bytes = [], self._cache.get_usable_bytes() * LOOKAHEAD_CACHE_FRACTION
+        jobs: list[Job] = []
+        job_bytes, usable_bytes = 0, self._cache.get_usable_bytes()
         # Overtaken candidates are downloaded for the next pull, or cached ones could fill every batch.
         for candidate in self._generate_uncached(limit + self._overtaken_count):
+            job_bytes += candidate.add.size
+            if self._batch_bytes > max(0, usable_bytes - job_bytes) and len(jobs) >= self._overtaken_count:
+                break  # The download would evict a part of the batch.
             jobs.append(Job(candidate.positions[0], candidate.add, attempt_count=int(candidate.is_retry)))
-            remaining_bytes -= candidate.add.size
-            if remaining_bytes <= 0:
+            if job_bytes >= usable_bytes * LOOKAHEAD_CACHE_FRACTION:
                 break
         self._prefetcher.request_downloads(self._agent_name, jobs)
 
