@@ -5,7 +5,6 @@ import contextlib
 import pytest
 
 from replayhub import UnavailableError
-from tests.harness import pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
 from tests.harness.scripted_world import list_segment_ids
 
@@ -38,17 +37,3 @@ def test_prune_that_was_confirmed_beside_a_hub_clone_outlasts_a_disk_loss(world)
         hub.start()
     world.advance_time(30)
     assert not confirmed_ids & list_segment_ids(first_hub)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CO4: the cursor of a site's clone replaces a later one")
-def test_commit_at_a_site_outlasts_the_report_of_its_stopped_clone(world):
-    agent = world.open_agent()
-    world.add_segments(2)
-    world.site.take_backup()
-    pull_segments(agent, 2)
-    world.advance_time(MIRROR_SECONDS)
-    with run_clone(world, world.site):
-        pass
-    agent.commit()
-    world.advance_time(30)
-    assert not list(world.open_agent().pull())

@@ -4,15 +4,6 @@ import numpy as np
 import pytest
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN4: skipped segments count as handed")
-def test_first_delivery_of_a_skipped_segment_is_not_marked_as_redelivered(world):
-    world.add_segments(1)
-    world.open_agent(start="now")
-    agent = world.open_agent()
-    agent.rewind()
-    assert [segment.redelivered for segment in agent.pull()] == [False]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: remove_pruned tracks only imported rows")
 def test_stable_baselines3_buffer_drops_own_rows_of_a_pruned_segment(world):
     buffers = pytest.importorskip("stable_baselines3.common.buffers")

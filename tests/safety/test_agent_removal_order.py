@@ -72,10 +72,10 @@ def test_session_after_the_removal_continues(steps):
         "first remove backup old remove restore restore",
         "first backup old restore remove",
         "old report rebuild remove",
-        pytest.param(
-            "old report rebuild remove rebuild",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="RC3: the removal knew no session ID."),
-        ),
+        "old report rebuild remove rebuild",
+        "old new remove report rebuild",
+        "old remove new report rebuild rebuild",
+        "old backup remove new report restore",
     ],
 )
 def test_session_before_the_removal_is_fenced(steps):

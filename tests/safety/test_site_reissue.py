@@ -42,3 +42,39 @@ def test_commits_and_rejections_stay_valid_only_if_every_reissue_keeps_cursors(w
         world.reissue_site_token(should_keep_cursors=should_keep_cursors)
     world.rebuild_site()
     assert get_sorted_ids(world.open_agent().pull()) == ([] if all(keep_flags) else sorted(segment_ids))
+
+
+def test_rejections_outlast_a_reissue_and_rebuild(world):
+    agent, (rejected_id, other_id) = world.open_agent(), world.add_segments(2)
+    agent.reject(rejected_id, "other columns")
+    checkpoint = agent.state_dict()
+    world.reissue_site_token()
+    world.rebuild_site()
+    agent = world.open_agent()
+    agent.load_state_dict(checkpoint)
+    assert get_sorted_ids(agent.pull()) == [other_id]
+
+
+@pytest.mark.parametrize("start", ["now", 1])
+def test_existing_name_skips_nothing_after_a_reissue_and_rebuild(world, start):
+    world.open_agent(start=start).commit()
+    segment_ids = world.add_segments(2)
+    world.reissue_site_token()
+    world.rebuild_site()
+    assert get_sorted_ids(world.open_agent(start=start).pull()) == sorted(segment_ids)
+
+
+def test_report_that_omits_a_name_does_not_make_its_agent_skip_segments(world):
+    world.open_agent(start="now")
+    segment_ids = world.add_segments(2)
+    world.advance_time(10)
+    world.site.crash()
+    for hub in world.hubs:
+        report = world.call_node(hub, GetSiteReport(), world.site.name)
+        report = replace(report, status=replace(report.status, agents=[]), committed_cursors={}, known_agent_names=[])
+        world.call_node(hub, StoreSiteReport(report), world.site.name)
+    world.reissue_site_token()
+    for _ in range(2):
+        world.rebuild_site()
+    assert get_sorted_ids(world.open_agent(start="now").pull()) == sorted(segment_ids)
+    assert not list(world.open_agent("newcomer", start="now").pull())

@@ -4,10 +4,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 
 import msgspec
+from blake3 import blake3
 
 from replayhub.catalog.database import Database, Transaction
 from replayhub.catalog.dot_sets import DotSet
 from replayhub.concurrency import KeyedLock
+from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT, SHORT_SESSION_ID_LENGTH
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS cursors (
@@ -16,6 +18,14 @@ CREATE TABLE IF NOT EXISTS cursors (
 CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB NOT NULL, fenced BLOB NOT NULL);
 """
 WILDCARD_PREFIX = "*"  # Of an element of `fenced_session_ids` that is no session ID. A valid name cannot contain it.
+KNOWN_NAMES_KEY = "known_agent_names"
+
+
+def shorten_session_id(session_id: str) -> str:
+    """Return the form in which ended sessions are stored and mirrored. A second application changes nothing."""
+    if len(session_id) <= SHORT_SESSION_ID_LENGTH or session_id.startswith(WILDCARD_PREFIX):
+        return session_id
+    return blake3(session_id.encode()).hexdigest(SHORT_SESSION_ID_LENGTH // 2)
 
 
 class Session(msgspec.Struct, frozen=True):
@@ -29,7 +39,7 @@ class Session(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Cursor:
-    """Invariant: `committed` is a subset of `delivered`, which is a subset of `handed`.
+    """Invariant: `committed` is a subset of `delivered`, which is one of `handed`, apart from what `start` skipped.
 
     An agent's own, rejected and pruned dots join `delivered` when a pull passes them, which keeps the sets compact.
     """
@@ -42,9 +52,45 @@ class Cursor:
     fenced_session_ids: tuple[str, ...] = ()  # The latest few, so that a delayed request cannot reopen them.
     rejections: dict[str, str] = field(default_factory=dict)  # Reasons by segment ID.
     last_pull_time: float | None = None
+    owner_id: str | None = None  # The short ID of the latest session. Unlike `session`, it outlasts a recovery.
+    creation_id: str | None = None  # That of the first session. It differs between agents that reuse one name.
+    revision: int = 0  # Counts the changes of `committed`.
+
+    def with_committed(self, committed: DotSet) -> "Cursor":
+        return replace(self, committed=committed, revision=self.revision + (committed != self.committed))
+
+    def has_fenced(self, session_id: str) -> bool:
+        return shorten_session_id(session_id) in self.fenced_session_ids
+
+    def list_session_ids(self) -> tuple[str, ...]:
+        """Return the `fenced_session_ids` that apply once the latest session has ended."""
+        return merge_session_ids([self.owner_id, *self.fenced_session_ids])
 
 
-_Details = tuple[Session | None, tuple[str, ...], dict[str, str], float | None]
+def merge_session_ids(session_ids: Iterable[str | None]) -> tuple[str, ...]:
+    """Return the first MAX_FENCED_SESSION_COUNT distinct `session_ids`, without wildcards."""
+    distinct_ids = dict.fromkeys(key for key in session_ids if key and not key.startswith(WILDCARD_PREFIX))
+    return tuple(distinct_ids)[:MAX_FENCED_SESSION_COUNT]
+
+
+class _Details(msgspec.Struct, array_like=True):
+    """The fields of `Cursor` other than its dot sets. Rows of earlier releases lack those with a default."""
+
+    session: Session | None
+    fenced_session_ids: tuple[str, ...]
+    rejections: dict[str, str]
+    last_pull_time: float | None
+    owner_id: str | None = None
+    creation_id: str | None = None
+    revision: int = 0
+
+    def __post_init__(self) -> None:
+        self.fenced_session_ids = tuple(map(shorten_session_id, self.fenced_session_ids))
+        self.owner_id = shorten_session_id(self.session.id) if self.session else self.owner_id
+
+
+def _decode_fenced_ids(data: bytes) -> tuple[str, ...]:
+    return tuple(map(shorten_session_id, msgspec.msgpack.decode(data, type=tuple[str, ...])))
 
 
 class CursorStore:
@@ -57,8 +103,8 @@ class CursorStore:
         self._database = database
         for agent, handed, delivered, committed, details in database.query("SELECT * FROM cursors"):
             dot_sets = DotSet.deserialize(handed), DotSet.deserialize(delivered), DotSet.deserialize(committed)
-            other_fields: _Details = msgspec.msgpack.decode(details, type=_Details)
-            self.by_agent[agent] = Cursor(agent, *(dot_sets + other_fields))
+            other_fields = msgspec.structs.asdict(msgspec.msgpack.decode(details, type=_Details))
+            self.by_agent[agent] = Cursor(agent, *dot_sets, **other_fields)
 
     def get_or_create(self, agent_name: str) -> Cursor:
         """R16: a name that is new here may have been in use on a disk that was lost."""
@@ -67,7 +113,7 @@ class CursorStore:
         cursor = Cursor(agent_name, handed=self._get_presumed_handed())
         sql = "SELECT handed, fenced FROM removed_agents WHERE agent = ?"
         for handed, fenced in self._database.query(sql, agent_name):
-            fenced_ids = msgspec.msgpack.decode(fenced, type=tuple[str, ...])
+            fenced_ids = _decode_fenced_ids(fenced)
             cursor = replace(cursor, handed=cursor.handed | DotSet.deserialize(handed), fenced_session_ids=fenced_ids)
         return cursor
 
@@ -75,17 +121,24 @@ class CursorStore:
         sql = "SELECT 1 FROM removed_agents WHERE agent = ?"
         return agent_name not in self.by_agent and bool(self._database.query(sql, agent_name))
 
-    def read_removals(self, limit: int) -> dict[str, str | None]:
-        """Return the last known session ID of each of the latest `limit` removed agents."""
+    def has_lost_cursor(self, agent_name: str) -> bool:
+        """Return whether a name without a cursor was in use before a recovery, and has not been removed."""
+        known_names = self._database.get_value(KNOWN_NAMES_KEY, list[str]) or []
+        return agent_name in known_names and not self.is_removed(agent_name)
+
+    async def add_known_names(self, agent_names: set[str]) -> None:
+        known_names = self._database.get_value(KNOWN_NAMES_KEY, list[str]) or []
+        if not agent_names.issubset([*known_names, *self.by_agent]):
+            await self._database.set_value(KNOWN_NAMES_KEY, sorted(agent_names.union(known_names)))
+
+    def read_removals(self, limit: int) -> dict[str, tuple[str, ...]]:
+        """Return the known session IDs, latest first, of each of the latest `limit` removed agents."""
         sql = """
         SELECT agent, fenced FROM removed_agents WHERE agent NOT IN (SELECT agent FROM cursors)
         ORDER BY rowid DESC LIMIT ?
         """
-        removals = {}
-        for name, fenced in self._database.query(sql, limit):
-            fenced_ids = msgspec.msgpack.decode(fenced, type=tuple[str, ...])
-            removals[name] = next((key for key in fenced_ids if not key.startswith(WILDCARD_PREFIX)), None)
-        return removals
+        rows = self._database.query(sql, limit)
+        return {name: merge_session_ids(_decode_fenced_ids(fenced)) for name, fenced in rows}
 
     async def remove(self, cursor: Cursor) -> None:
         """R14: `handed` outlives the cursor, so a later use of the name gets nothing twice as unseen."""
@@ -117,6 +170,6 @@ class CursorStore:
 
 
 def _encode_cursor(cursor: Cursor) -> tuple[str | bytes, ...]:
-    details: _Details = cursor.session, cursor.fenced_session_ids, cursor.rejections, cursor.last_pull_time
+    details = _Details(*(getattr(cursor, name) for name in _Details.__struct_fields__))
     dot_sets = cursor.handed, cursor.delivered, cursor.committed
     return cursor.agent, *(dot_set.serialize() for dot_set in dot_sets), msgspec.msgpack.encode(details)

@@ -1,21 +1,17 @@
 """Registration, and the recovery of a site from an empty or old disk (R16)."""
 
-import contextlib
-from dataclasses import replace
-
-from replayhub.catalog.dot_sets import DotSet, import_dot_set
+from replayhub.catalog.dot_sets import DotSet
 from replayhub.catalog.settings import SiteRegistration
 from replayhub.catalog.vectors import covers
-from replayhub.errors import InvalidCheckpointError, UnavailableError
+from replayhub.errors import UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import run_hedged
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agent_tokens import AgentTokens
-from replayhub.site.cursors import Cursor, CursorStore
+from replayhub.site.cursor_merge import CursorMerger
+from replayhub.site.cursors import CursorStore
 from replayhub.site.discards import Discarder
 from replayhub.site.mirror import CatalogMirror
-from replayhub.site.report_contents import import_rejections
-from replayhub.site.sessions import list_ended_sessions
 from replayhub.transport.messages.recovery import GetRemovalSync
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
@@ -43,7 +39,7 @@ class SiteRecovery:
         self._discarder = discarder
         self._tokens = tokens
         self._exchange_counts: dict[HubLink, int] = {}
-        self._initial_session_ids = {cursor.session.id for cursor in cursors.by_agent.values() if cursor.session}
+        self._merger = CursorMerger(node.catalog, cursors)
         node.rollback_check.hub_checks.append(self._check_report)
 
     async def _check_report(self, link: HubLink) -> None:
@@ -95,12 +91,15 @@ class SiteRecovery:
         reports = await call_each((link for link in links if link.error is None), GetSiteReport())
         if len(reports) < len(links) - 1:
             raise UnavailableError(f"Only {len(reports)} of {len(links)} hubs returned this site's last report.")
-        stored = sorted(filter(None, reports.values()), key=lambda report: report.version, reverse=True)
+        stored = list(filter(None, reports.values()))
+        stored.sort(key=lambda item: (item.version, bool(item.histories)), reverse=True)  # Earlier releases drop those.
         report = next(filter(self._is_later_than_disk, stored), None)  # Without one, the disk's cursors are newest.
         # Every record that this site ever showed was stored on two hubs, so on at least one of those just read. That
         # includes its registration: without one, it has handed out nothing.
         was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
-        await self._restore_cursors(report, DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet())
+        presumed_handed = DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet()
+        await self._merger.restore_cursors(report, presumed_handed)
+        await self._cursors.add_known_names({name for item in stored for name in item.known_agent_names})
         await self._restore_withdrawals(stored)
         await self._node.disk.finish_recovery(generation, stored[0].recovery_count if stored else 0)
 
@@ -123,41 +122,3 @@ class SiteRecovery:
                 lambda: any(covers(self._catalog.vector.heads, heads) for heads in vectors), CATCH_UP_TIMEOUT_SECONDS
             ):
                 raise UnavailableError(f"The recovery needs {hub_name}, which has not synced since a hub was removed.")
-
-    async def _restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
-        """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""
-        reported_names = [*report.committed_cursors, *report.removed_agents] if report else []
-        agent_names = sorted({*self._cursors.by_agent, *reported_names})
-        async with self._cursors.locks.hold(*agent_names):
-            cursors = []
-            for cursor in map(self._cursors.get_or_create, agent_names):
-                if report and self._was_removed(cursor, report):
-                    ended_ids, handed = list_ended_sessions(cursor), cursor.handed | presumed_handed
-                    if last_id := report.removed_agents[cursor.agent]:
-                        ended_ids = tuple(dict.fromkeys([last_id, *ended_ids]))
-                    await self._cursors.remove(replace(cursor, handed=handed, fenced_session_ids=ended_ids))
-                else:
-                    cursors.append(self._apply_report(cursor, report))
-            await self._cursors.save(
-                [
-                    replace(item, handed=item.handed | presumed_handed, delivered=item.committed, session=None)
-                    for item in cursors
-                ],
-                presumed_handed,
-            )
-
-    def _was_removed(self, cursor: Cursor, later_report: SiteReport) -> bool:
-        """Absence from a report proves no removal. An agent that has opened since this start is later than it."""
-        has_opened = cursor.session is not None and cursor.session.id not in self._initial_session_ids
-        return cursor.agent in later_report.removed_agents and not has_opened
-
-    def _apply_report(self, cursor: Cursor, report: SiteReport | None) -> Cursor:
-        for agent in report.status.agents if report else ():
-            if report and agent.name == cursor.agent:
-                with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor counts as not mirrored.
-                    committed, _ = import_dot_set(self._catalog, report.committed_cursors.get(agent.name, b""))
-                    rejections = cursor.rejections | import_rejections(self._catalog, report, agent)
-                    # R10: the caps prune last what an agent with a recent pull has yet to commit.
-                    pull_time = max(filter(None, [cursor.last_pull_time, agent.last_pull_time]), default=None)
-                    return replace(cursor, committed=committed, rejections=rejections, last_pull_time=pull_time)
-        return cursor

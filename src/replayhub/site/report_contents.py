@@ -1,4 +1,4 @@
-"""Encodes the agents' commits and rejections for a report of bounded size, and decodes the rejections again."""
+"""Encodes the agents' commits, rejections and sessions for a report of bounded size."""
 
 import asyncio
 import zlib
@@ -6,15 +6,14 @@ from typing import NamedTuple
 
 import msgspec
 
-from replayhub.catalog.bitmap import BitMap64
-from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
+from replayhub.catalog.dot_sets import DotSet, export_dot_set
 from replayhub.catalog.view import CatalogView
-from replayhub.site.cursors import Cursor
-from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, SiteReport
-from replayhub.transport.messages.status import MAX_REJECTION_COUNT, AgentStatus
+from replayhub.site.cursors import Cursor, merge_session_ids
+from replayhub.site.rejections import find_rejected_positions
+from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, AgentHistory
+from replayhub.transport.messages.status import MAX_AGENT_COUNT
 
 EMPTY_PORTABLE_SET = zlib.compress(msgspec.msgpack.encode([1, [], [], {}]))  # It names no stream.
-LOST_REASON = "reason lost with the site's disk"
 
 
 class ExportedCursors(NamedTuple):
@@ -61,14 +60,18 @@ class CursorExporter:
         if previous and previous.cursor.rejections is cursor.rejections:
             rejected = previous.rejected
         else:
-            adds_by_id = self._catalog.look_up(cursor.rejections, skip_damaged_adds=True).adds
-            positions = BitMap64(map(min, adds_by_id.values()))
+            positions = find_rejected_positions(self._catalog, cursor.rejections)
             rejected = export_dot_set(self._catalog, DotSet(positions)) if positions else b""
         return _Export(cursor, export_dot_set(self._catalog, cursor.committed), rejected)
 
 
-def import_rejections(catalog: CatalogView, report: SiteReport, agent: AgentStatus) -> dict[str, str]:
-    """Return the reasons by segment ID. A report has every rejection as a dot, but only the latest reasons."""
-    data = report.rejected_sets.get(agent.name)
-    positions = list(import_dot_set(catalog, data)[0].any_task)[:MAX_REJECTION_COUNT] if data else []
-    return {add.id: LOST_REASON for add in catalog.read_adds(positions).values()} | agent.rejections
+def export_histories(cursors: list[Cursor], removals: dict[str, tuple[str, ...]]) -> dict[str, AgentHistory]:
+    """Return the histories of all `cursors`, and of as many of the latest `removals` as the report can hold."""
+    histories = {
+        item.agent: AgentHistory(
+            merge_session_ids(item.fenced_session_ids), item.owner_id, item.creation_id, item.revision
+        )
+        for item in cursors
+    }
+    removed_names = list(removals)[: max(0, MAX_AGENT_COUNT - len(histories))]
+    return {name: AgentHistory(removals[name]) for name in removed_names} | histories

@@ -11,7 +11,7 @@ from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import CursorStore
-from replayhub.site.report_contents import CursorExporter
+from replayhub.site.report_contents import CursorExporter, export_histories
 from replayhub.transport.messages.base import normalize_reason
 from replayhub.transport.messages.replication import Discard, GetSiteReport, SiteReport, StoreSiteReport
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus
@@ -122,5 +122,12 @@ class Reporter:
             removals = self._cursors.read_removals(MAX_AGENT_COUNT)
             committed, rejected, self._omitted_names = await self._exporter.export_cursors(cursors)
         return SiteReport(
-            status, committed, *version, *withdrawals, rejected, node.environment.get_wall_time(), removals
+            status,
+            committed,
+            *version,
+            *withdrawals,
+            rejected,
+            node.environment.get_wall_time(),
+            removed_agents={name: next(iter(ids), None) for name, ids in removals.items()},
+            histories=export_histories(cursors, removals),
         )

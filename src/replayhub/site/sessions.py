@@ -10,6 +10,7 @@ from typing import Any
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
+from replayhub.catalog.settings import SiteRegistration
 from replayhub.errors import (
     AgentFencedError,
     ConflictError,
@@ -19,8 +20,9 @@ from replayhub.errors import (
     UnavailableError,
 )
 from replayhub.node.base import Node
-from replayhub.site.cursors import WILDCARD_PREFIX, Cursor, CursorStore, Session
+from replayhub.site.cursors import WILDCARD_PREFIX, Cursor, CursorStore, Session, shorten_session_id
 from replayhub.site.mirror import CatalogMirror
+from replayhub.site.rejections import drop_pruned_rejections, find_rejected_positions, merge_rejections
 from replayhub.transport.messages.agent import (
     Checkpoint,
     Commit,
@@ -39,14 +41,10 @@ from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_C
 from replayhub.transport.service import Principal
 
 CHECKPOINT_VERSION = 1
-FENCED_SESSION_COUNT = 8
+# Keys of `DotSet.by_task` that match no task or site, so their positions are not members. Earlier releases ignore them.
+REJECTED_KEY = "//rejected"  # In a checkpoint.
+SKIPPED_KEY = "//skipped"  # What `start` has skipped, in an initial checkpoint and in `handed`.
 PROVISIONAL_PREFIX = "provisional:"  # Of a cursor from an unchecked disk. A reopen prefers the site's cursor to it.
-
-
-def list_ended_sessions(cursor: Cursor) -> tuple[str, ...]:
-    """Return the `fenced_session_ids` that apply once the present session has ended."""
-    present_ids = (cursor.session.id,) if cursor.session else ()
-    return (present_ids + cursor.fenced_session_ids)[:FENCED_SESSION_COUNT]
 
 
 class Sessions:
@@ -116,11 +114,11 @@ class Sessions:
             self._reserved_names.remove(agent_name)
 
     async def _open_session(self, cursor: Cursor, request: OpenAgent) -> Cursor:
-        if cursor.session and request.previous_session:
+        short_id = shorten_session_id(request.session)
+        if request.previous_session and short_id != cursor.owner_id:  # Otherwise, this is a retry after a recovery.
             self._check_not_fenced(cursor, request.previous_session)
-        elif request.previous_session and self._cursors.is_removed(request.agent):
-            self._check_follows_removal(cursor, request.previous_session)
-        if request.session in cursor.fenced_session_ids:
+            self._check_follows_removal(cursor)
+        if cursor.has_fenced(request.session):
             raise self._create_fenced_error(request.agent)
         if request.yielded_ids:
             self._node.check_ready()  # A rolled-back catalog has no positions for them.
@@ -130,27 +128,47 @@ class Sessions:
             committed = await self._import_checkpoint(request.agent, request.checkpoint)
         elif request.agent in self._cursors.by_agent:
             committed = cursor.committed
-        else:
+        elif request.start != "all" and self._may_apply_start(request.agent):
             committed = await self._select_skipped(request.start)
+        else:
+            committed = DotSet()
+        if request.agent not in self._cursors.by_agent:
+            cursor = replace(cursor, creation_id=short_id)
+        cursor, committed = self._apply_reserved_keys(cursor, committed)
         # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
         delivered = committed | DotSet(self._find_positions(request.yielded_ids))
         return replace(
-            cursor,
-            handed=cursor.handed | delivered,
+            cursor.with_committed(committed),
+            handed=cursor.handed | delivered.without_positions(cursor.handed.by_task.get(SKIPPED_KEY, BitMap64())),
             delivered=delivered,
-            committed=committed,
             session=Session(request.session, is_provisional=is_provisional),
-            fenced_session_ids=list_ended_sessions(cursor),
+            owner_id=short_id,
+            fenced_session_ids=tuple(key for key in cursor.list_session_ids() if key != short_id),
         )
+
+    def _may_apply_start(self, agent_name: str) -> bool:
+        """P3: `start` would make an agent whose cursor was lost skip what it has not learned."""
+        registration, disk = self._catalog.settings.get(SiteRegistration, self._node.name), self._node.disk
+        if registration and registration.disk_generation != disk.generation and not disk.recovery_count:
+            raise UnavailableError(f"{self._node.name} must recover its agents' names before it can apply start.")
+        return not self._cursors.has_lost_cursor(agent_name)
+
+    def _apply_reserved_keys(self, cursor: Cursor, dot_set: DotSet) -> tuple[Cursor, DotSet]:
+        """Move the entries REJECTED_KEY and SKIPPED_KEY from `dot_set` to `cursor`."""
+        by_task = dict(dot_set.by_task)
+        if rejected := by_task.pop(REJECTED_KEY, None):
+            cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
+        if skipped := by_task.pop(SKIPPED_KEY, None):
+            cursor = replace(cursor, handed=cursor.handed | DotSet(by_task={SKIPPED_KEY: skipped}))
+        return cursor, DotSet(dot_set.any_task, by_task)
 
     def _get_wildcard(self) -> str:
         """Return the element of `fenced_session_ids` that matches every session until the site's next recovery."""
         return f"{WILDCARD_PREFIX}{self._node.disk.recovery_count}"
 
-    def _check_follows_removal(self, cursor: Cursor, session_id: str) -> None:
+    def _check_follows_removal(self, cursor: Cursor) -> None:
         """An unknown session is one that a recovery forgot. It precedes a removal that no recovery has followed."""
-        self._check_not_fenced(cursor, session_id)
-        if self._get_wildcard() in cursor.fenced_session_ids:
+        if self._get_wildcard() in cursor.fenced_session_ids and self._cursors.is_removed(cursor.agent):
             self._node.check_ready()  # A recovery may be about to follow.
             raise self._create_fenced_error(cursor.agent)
 
@@ -159,7 +177,7 @@ class Sessions:
             cursor = self._cursors.by_agent.get(request.agent)
             if cursor is None:
                 raise NotFoundError(f"{self._node.name} has no agent {request.agent}. See 'replayhub agent list'.")
-            fenced_ids = *list_ended_sessions(cursor), self._get_wildcard()
+            fenced_ids = *cursor.list_session_ids(), self._get_wildcard()
             await self._cursors.remove(replace(cursor, fenced_session_ids=fenced_ids))
             return Empty()
 
@@ -175,13 +193,14 @@ class Sessions:
         self._node.check_ready()
         skipped = self._catalog.add_positions.copy()
         if start == "now":
-            return DotSet(skipped)
+            return DotSet(skipped, {SKIPPED_KEY: skipped})
         newest: defaultdict[str, list[tuple[float, bytes]]] = defaultdict(list)
         async for adds in self._catalog.iterate_pages():
             for add in adds:
                 push = heapq.heappush if len(newest[add.task]) < start else heapq.heappushpop
                 push(newest[add.task], (add.time, add.digest))
-        return DotSet(skipped - self._find_positions([digest.hex() for heap in newest.values() for _, digest in heap]))
+        skipped -= self._find_positions([digest.hex() for heap in newest.values() for _, digest in heap])
+        return DotSet(skipped, {SKIPPED_KEY: skipped})
 
     async def handle_create_checkpoint(self, _principal: Principal, request: CreateCheckpoint) -> Checkpoint:
         if self._is_provisional(self.get_session(request)[0]):
@@ -192,7 +211,7 @@ class Sessions:
         async with self._cursors.locks.hold(request.agent):
             learned, cursor = self._get_learned(request), self._cursors.by_agent[request.agent]
             if learned != cursor.committed:
-                await self._cursors.save([replace(cursor, committed=learned)])
+                await self._cursors.save([cursor.with_committed(learned)])
             # R15: `learned` is durable: it was just stored, or equals a `committed` that was stored before.
             return self._export_committed(replace(cursor, committed=learned))
 
@@ -206,10 +225,8 @@ class Sessions:
     async def handle_reject(self, _principal: Principal, request: RejectSegment) -> Empty:
         async with self._cursors.locks.hold(request.agent):
             cursor, _ = self.get_session(request)
-            rejections = cursor.rejections | {request.id: request.reason}
-            for pruned_id in self._catalog.look_up(rejections).prunes:
-                del rejections[pruned_id]
-            if len(rejections) > MAX_REJECTION_COUNT:
+            rejections = drop_pruned_rejections(self._catalog, cursor.rejections | {request.id: request.reason})
+            if len(rejections) > MAX_REJECTION_COUNT and request.id not in cursor.rejections:
                 raise LimitExceededError(
                     f"Agent {request.agent} has rejected {MAX_REJECTION_COUNT} live segments, which is the limit. "
                     "Filter with pull(tasks=...), or have an operator prune them."
@@ -227,6 +244,9 @@ class Sessions:
         return BitMap64([position for adds in lookup.adds.values() for position in adds])
 
     def _export_checkpoint(self, agent_name: str, dot_set: DotSet) -> Checkpoint:
+        if rejections := self._cursors.by_agent.get(agent_name, Cursor(agent_name)).rejections:
+            rejected = find_rejected_positions(self._catalog, rejections)
+            dot_set = DotSet(dot_set.any_task, dot_set.by_task | {REJECTED_KEY: rejected})
         cursor = base64.b64encode(export_dot_set(self._catalog, dot_set)).decode()
         return Checkpoint(CHECKPOINT_VERSION, self._network_id, self._node.name, agent_name, cursor)
 
@@ -244,15 +264,17 @@ class Sessions:
         dot_set, is_covered = import_dot_set(self._catalog, data)
         if is_covered:
             return dot_set
-        # R14: this site once listed records that it now lacks, so its disk was rolled back.
+        # R14: this site once listed records that it now lacks, so its disk may have been rolled back.
         if self._uncovered_cursors.get(agent_name) == checkpoint.cursor:
-            raise InvalidCheckpointError("The checkpoint covers catalog records that no hub of this network holds.")
+            self._node.check_ready()
+            # The recovery has not found them, so they were lost with two hubs. Omitting them skips no segment.
+            return dot_set
         self._uncovered_cursors[agent_name] = checkpoint.cursor
         await self._node.disk.begin_recovery(f"agent {agent_name} has a checkpoint that is newer than its catalog")
         raise UnavailableError(f"{self._node.name} must recover its catalog before it can load this checkpoint.")
 
     def _check_not_fenced(self, cursor: Cursor, session_id: str) -> None:
-        if session_id in cursor.fenced_session_ids:
+        if cursor.has_fenced(session_id):
             raise self._create_fenced_error(cursor.agent)
         if cursor.session and cursor.session.id != session_id:
             self._node.check_ready()  # After a rollback, an unknown session may be newer than the stored one.

@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from replayhub import AgentFencedError
 from replayhub.transport.messages.safety import RemoveAgent
 from tests.harness import get_sorted_ids
@@ -18,14 +16,12 @@ def replace_agent_and_restore(world):
     return successor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RS1: the backup's rejections apply to the successor")
 def test_successor_receives_a_segment_that_the_removed_agent_rejected(world):
     segment_ids = world.add_segments(2)
     world.open_agent().reject(segment_ids[0], "other columns")
     assert get_sorted_ids(replace_agent_and_restore(world).pull()) == sorted(segment_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=AgentFencedError, reason="RS2: the removed process fences its successor")
 def test_removed_process_does_not_fence_its_successor(world):
     removed_agent = world.open_agent()
     successor = replace_agent_and_restore(world)

@@ -1,0 +1,89 @@
+"""Merges the cursors on a recovering site's disk with those of a report that the disk does not account for (R16)."""
+
+import contextlib
+import itertools
+from dataclasses import replace
+
+from replayhub.catalog.dot_sets import DotSet, import_dot_set
+from replayhub.catalog.view import CatalogView
+from replayhub.errors import InvalidCheckpointError
+from replayhub.site.cursors import Cursor, CursorStore, merge_session_ids, shorten_session_id
+from replayhub.site.rejections import merge_rejections
+from replayhub.site.report_contents import EMPTY_PORTABLE_SET
+from replayhub.transport.messages.replication import AgentHistory, SiteReport
+from replayhub.transport.messages.status import AgentStatus
+
+
+class CursorMerger:
+    def __init__(self, catalog: CatalogView, cursors: CursorStore) -> None:
+        self._catalog = catalog
+        self._cursors = cursors
+        self._initial_cursors = dict(cursors.by_agent)  # As this process found them on the disk.
+
+    async def restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
+        """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""
+        statuses = {agent.name: agent for agent in report.status.agents} if report else {}
+        reported_names = [*report.committed_cursors, *report.removed_agents] if report else []
+        agent_names = sorted({*self._cursors.by_agent, *reported_names})
+        async with self._cursors.locks.hold(*agent_names):
+            cursors = []
+            for name in agent_names:
+                cursor = self._cursors.get_or_create(name)
+                cursor = replace(cursor, handed=cursor.handed | presumed_handed)
+                if report is None or self._describes_predecessor(report, cursor):
+                    cursors += [cursor] if name in self._cursors.by_agent else []
+                    continue
+                if name in statuses:
+                    with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor counts as not mirrored.
+                        cursor = self._merge_progress(cursor, report, statuses[name])
+                cursor = self._merge_sessions(cursor, report)
+                # Absence from a report proves no removal. An agent that has opened since this start is later than it.
+                if name in report.removed_agents and not self._has_opened(cursor):
+                    await self._cursors.remove(replace(cursor, fenced_session_ids=cursor.list_session_ids()))
+                else:
+                    cursors.append(cursor)
+            await self._cursors.save(
+                [replace(item, delivered=item.committed, session=None) for item in cursors], presumed_handed
+            )
+
+    def _has_opened(self, cursor: Cursor) -> bool:
+        """Return whether this process has opened the session of `cursor`."""
+        initial = self._initial_cursors.get(cursor.agent, Cursor(cursor.agent))
+        return cursor.session is not None and shorten_session_id(cursor.session.id) != initial.owner_id
+
+    def _describes_predecessor(self, report: SiteReport, cursor: Cursor) -> bool:
+        """Return whether this process has removed the agent that `report` lists under the name of `cursor`."""
+        initial, history = self._initial_cursors.get(cursor.agent), report.histories.get(cursor.agent)
+        if not (initial and history and history.owner_id and initial.creation_id == history.creation_id):
+            return False
+        return cursor.agent not in self._cursors.by_agent or cursor.creation_id != initial.creation_id
+
+    def _merge_progress(self, cursor: Cursor, report: SiteReport, status: AgentStatus) -> Cursor:
+        name, history, rejections = cursor.agent, report.histories.get(cursor.agent), cursor.rejections
+        committed, _ = import_dot_set(self._catalog, report.committed_cursors.get(name, b""))
+        rejected, _ = import_dot_set(self._catalog, report.rejected_sets.get(name, EMPTY_PORTABLE_SET))
+        if history:
+            if history.creation_id != cursor.creation_id:  # The disk's agent was removed, and its name reused.
+                removed_ids = self._initial_cursors.get(name, Cursor(name)).rejections
+                rejections = {key: reason for key, reason in rejections.items() if key not in removed_ids}
+            elif history.owner_id in cursor.list_session_ids() and history.revision < cursor.revision:
+                committed = cursor.committed  # A clone of this site has reported an earlier state of this cursor.
+            cursor = replace(cursor, creation_id=history.creation_id, revision=max(cursor.revision, history.revision))
+        return replace(
+            cursor,
+            committed=committed,
+            rejections=merge_rejections(self._catalog, rejections | status.rejections, rejected.any_task),
+            # R10: the caps prune last what an agent with a recent pull has yet to commit.
+            last_pull_time=max(filter(None, [cursor.last_pull_time, status.last_pull_time]), default=None),
+        )
+
+    def _merge_sessions(self, cursor: Cursor, report: SiteReport) -> Cursor:
+        """R17: fence each session that either side knows to be replaced. Any other may be of the only process."""
+        history = report.histories.get(cursor.agent, AgentHistory())
+        replaced_ids: list[str | None] = [shorten_session_id(report.removed_agents.get(cursor.agent) or "")]
+        owner_ids = [history.owner_id, cursor.owner_id]
+        if self._has_opened(cursor) and cursor.owner_id not in {history.owner_id, *history.fenced_ids}:
+            replaced_ids.append(history.owner_id)
+        replaced_ids += itertools.chain(*itertools.zip_longest(history.fenced_ids, cursor.fenced_session_ids))
+        owner_id = next((key for key in owner_ids if key and key not in replaced_ids), None)
+        return replace(cursor, owner_id=owner_id, fenced_session_ids=merge_session_ids(replaced_ids))

@@ -1,0 +1,92 @@
+"""Agents keep their progress, rejections and names when their site is rebuilt or restored."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from replayhub import AgentFencedError
+from replayhub.transport.messages.agent import Commit, OpenAgent
+from replayhub.transport.messages.status import MAX_REJECTION_COUNT
+from tests.harness import get_sorted_ids, pull_segments
+from tests.harness.blocking_world import MIRROR_SECONDS
+
+
+def test_fenced_process_stays_fenced_after_a_rebuild(world):
+    fenced_agent, successor = world.open_agent(), world.open_agent()
+    with pytest.raises(AgentFencedError):
+        fenced_agent.commit()
+    world.rebuild_site()
+    with contextlib.suppress(AgentFencedError):
+        fenced_agent.commit()
+    successor.commit()
+
+
+def test_restore_keeps_rejections_within_their_limit(world):
+    agent, segment_ids = world.open_agent(), [f"{index:04x}" * 16 for index in range(MAX_REJECTION_COUNT + 2)]
+    for segment_id in segment_ids[::2]:
+        agent.reject(segment_id, "before the backup")
+    world.site.take_backup()
+    world.apply_prune(segment_ids[::2])
+    for segment_id in segment_ids[1::2]:
+        agent.reject(segment_id, "after the backup")
+    world.rebuild_site(world.site.backup)
+    [status] = world.site.node.get_status().agents
+    assert status.rejection_count <= MAX_REJECTION_COUNT
+
+
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_checkpoint_loads_after_a_hub_import_and_a_rebuild(world):
+    dead_hubs, upload = world.hubs[2:], world.create_upload(0)
+    world.advance_time(10)
+    world.partition_machines([world.site, *dead_hubs])
+    world.run_coroutine(world.publish_segment(upload))
+    world.run_coroutine(world.wait_until(lambda: not world.site.node.outbox.entries))
+    world.run_coroutine(world.wait_until(lambda: world.site.node.catalog.get_add(upload.id)))
+    for hub in dead_hubs:
+        world.destroy_machine(hub)
+        world.remove_hub(hub)
+    world.network.dropped_pairs.clear()
+    imported_upload = replace(upload, site=world.site.name)  # As `hub import` sends it.
+    world.run_coroutine(world.create_channel(world.hubs[0]).put_segment(imported_upload, world.read_chunks(upload)))
+    world.advance_time(30)
+    pull_segments(agent := world.open_agent(), 1)
+    checkpoint = agent.state_dict()
+    world.rebuild_site()
+    agent = world.open_agent()
+    agent.load_state_dict(checkpoint)
+    assert not list(agent.pull())
+
+
+def test_open_whose_response_was_lost_can_be_repeated_after_a_rebuild(world):
+    world.call_node(world.site, OpenAgent("learner", "first" * 8))
+    request = OpenAgent("learner", "second" * 8, previous_session="first" * 8)
+    world.call_node(world.site, request)
+    world.rebuild_site()
+    checkpoint = world.call_node(world.site, request)
+    assert world.call_node(world.site, Commit("learner", request.session, 1)) == checkpoint
+
+
+def test_rewind_after_the_backup_outlasts_a_restore(world):
+    segment_ids, agent = world.add_segments(2), world.open_agent()
+    pull_segments(agent, 2)
+    agent.commit()
+    world.site.take_backup()
+    agent.rewind()
+    world.rebuild_site(world.site.backup)
+    assert get_sorted_ids(world.open_agent().pull()) == sorted(segment_ids)
+
+
+def test_commit_at_a_site_outlasts_the_report_of_its_stopped_clone(world):
+    agent = world.open_agent()
+    world.add_segments(2)
+    world.site.take_backup()
+    pull_segments(agent, 2)
+    world.advance_time(MIRROR_SECONDS)
+    clone = world.site.create_clone()
+    clone.start()
+    world.advance_time(MIRROR_SECONDS)
+    clone.crash()
+    agent.commit()
+    world.advance_time(30)
+    assert not list(world.open_agent().pull())
