@@ -22,12 +22,3 @@ def test_second_publisher_is_not_delivered_its_own_segment_after_a_rebuild(world
     agent.commit()
     world.rebuild_site()
     assert not list(agent.pull())
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K23: an agent retains only 4,096 uncommitted IDs")
-def test_running_agent_keeps_all_uncommitted_segments_across_a_rebuild(world, monkeypatch):
-    monkeypatch.setattr("replayhub.client.session.MAX_BATCH_ID_COUNT", 4)
-    world.add_segments(5)
-    pull_segments(agent := world.open_agent(), 5)
-    world.rebuild_site()
-    assert not list(agent.pull())

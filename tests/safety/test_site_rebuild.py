@@ -90,3 +90,13 @@ def test_commit_at_a_site_outlasts_the_report_of_its_stopped_clone(world):
     agent.commit()
     world.advance_time(30)
     assert not list(world.open_agent().pull())
+
+
+def test_running_agent_keeps_all_uncommitted_segments_across_a_rebuild(world, monkeypatch):
+    monkeypatch.setattr("replayhub.client.session.MAX_BATCH_ID_COUNT", 4)
+    world.add_segments(5)
+    pull_segments(agent := world.open_agent(), 5)
+    for _ in range(2):
+        world.rebuild_site()
+        assert not list(agent.pull())
+    assert len(list(world.open_agent().pull())) == 5  # None was committed.

@@ -87,6 +87,7 @@ class PullIterator(Iterator[Segment]):
         """Add the next batch to the unyielded deliveries, and return whether the site has no more."""
         if self._session.is_full:
             return False
+        self._channel.checkpoint_if_needed()
         batch = self._channel.call(
             lambda: self._session.create_pull(self._remaining_count, self._tasks, deadline.poll_seconds)
         )

@@ -29,12 +29,14 @@ class ClientSession:
         self.committed: Checkpoint | None = None
         self.unyielded: dict[str, Delivery] = {}  # Handed to this process, and kept for its next pull.
         self.uncommitted_ids: deque[str] = deque(maxlen=MAX_BATCH_ID_COUNT)  # The latest yielded since `committed`.
+        self.yielded: Checkpoint | None = None  # Covers the IDs that `uncommitted_ids` has evicted.
+        self.uncovered_count = 0  # Of the segments yielded since `committed` and `yielded`.
         self.timed_out_ids: set[str] = set()  # The deliveries that were unreadable when a pull last timed out.
         self.pull_number = 0
         self._batch_number = 1
         self._create_id = create_id
 
-    def begin_reopen(self, checkpoint: Checkpoint | None, yielded_ids: Iterable[str] = ()) -> None:
+    def begin_reopen(self, checkpoint: Checkpoint | None, yielded_ids: Iterable[str] = (), yielded: Checkpoint | None = None) -> None:
         """Replace this session by one that starts from `checkpoint`, unless another process has taken over."""
         self.pending_open = OpenAgent(
             self.agent_name,
@@ -42,11 +44,13 @@ class ClientSession:
             checkpoint=checkpoint,
             previous_session=self.id,
             yielded_ids=[segment_id for segment_id in yielded_ids if segment_id not in self.unyielded],
+            yielded=yielded,
         )
 
     def complete_open(self, request: OpenAgent, committed: Checkpoint) -> None:
         self.unyielded.clear()
         self.uncommitted_ids = deque(request.yielded_ids, maxlen=MAX_BATCH_ID_COUNT)
+        self.yielded, self.uncovered_count = request.yielded, len(request.yielded_ids)
         self._batch_number = 1
         self.id, self.committed, self.pending_open = request.session, committed, None
 
@@ -54,6 +58,12 @@ class ClientSession:
     def is_full(self) -> bool:
         """Whether a commit could not name one more unyielded delivery."""
         return len(self.unyielded) >= MAX_BATCH_ID_COUNT
+
+    @property
+    def needs_checkpoint(self) -> bool:
+        """Whether the next batch could evict an ID from `uncommitted_ids` that `yielded` does not cover."""
+        free_count = MAX_BATCH_ID_COUNT - self.uncovered_count - len(self.unyielded)
+        return self.uncovered_count > 0 and free_count < MAX_PULL_BATCH_SIZE
 
     def create_pull(self, limit: float, tasks: list[str] | None, wait_seconds: float) -> Pull:
         batch_size = int(min(limit, MAX_PULL_BATCH_SIZE, MAX_BATCH_ID_COUNT - len(self.unyielded)))
@@ -68,6 +78,7 @@ class ClientSession:
         """Returning the delivery to `unyielded` undoes this, even though `uncommitted_ids` still has its ID."""
         del self.unyielded[segment_id]
         self.uncommitted_ids.append(segment_id)
+        self.uncovered_count += 1
 
     def describe_progress(self, request_type: type[ProgressRequest]) -> ProgressRequest:
         return request_type(self.agent_name, self.id, self._batch_number, list(self.unyielded))

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from replayhub.client.connection import NodeConnection, clamp_socket_timeout
 from replayhub.client.session import ClientSession
 from replayhub.errors import InvalidRequestError, NotFoundError
-from replayhub.transport.messages.agent import Checkpoint, Commit, GetDiskGeneration, OpenAgent, SessionRequest
+from replayhub.transport.messages.agent import Checkpoint, Commit, CreateCheckpoint, GetDiskGeneration, OpenAgent, SessionRequest
 from replayhub.transport.messages.base import R
 
 
@@ -52,7 +52,7 @@ class SessionChannel:
                 return self.connection.call(create_request())
             except NotFoundError:
                 # The site was rebuilt. This process knows its progress better than the mirror on the hubs does.
-                self.session.begin_reopen(self.session.committed, self.session.uncommitted_ids)
+                self.session.begin_reopen(self.session.committed, self.session.uncommitted_ids, self.session.yielded)
             self.open_session()
             return self.connection.call(create_request())
 
@@ -60,6 +60,13 @@ class SessionChannel:
         with self.hold_session():
             self.session.committed = self.call(lambda: self.session.describe_progress(Commit))
             self.session.uncommitted_ids.clear()
+            self.session.yielded, self.session.uncovered_count = None, 0
+
+    def checkpoint_if_needed(self) -> None:
+        """Keep all uncommitted progress in this process, in bounded memory, in case the site loses its disk."""
+        if self.session.needs_checkpoint:
+            self.session.yielded = self.call(lambda: self.session.describe_progress(CreateCheckpoint))
+            self.session.uncovered_count = 0
 
     def commit_if_automatic(self) -> None:
         if self._auto_commit:

@@ -54,7 +54,7 @@ class Sessions:
         self._cursors = cursors
         self._mirror = mirror
         self._network_id = network_id
-        self._uncovered_cursors: dict[str, str] = {}
+        self._uncovered_cursors: dict[str, list[str]] = {}  # The latest two of each agent, as one open has two.
         self._reserved_names: set[str] = set()
 
     def get_session(self, request: SessionRequest[Any]) -> tuple[Cursor, Session]:
@@ -120,7 +120,7 @@ class Sessions:
             self._check_follows_removal(cursor)
         if cursor.has_fenced(request.session):
             raise self._create_fenced_error(request.agent)
-        if request.yielded_ids:
+        if request.yielded_ids or request.yielded:
             self._node.check_ready()  # A rolled-back catalog has no positions for them.
         has_own_cursor = request.checkpoint is not None and not request.checkpoint.cursor.startswith(PROVISIONAL_PREFIX)
         is_provisional = not has_own_cursor and not self._node.is_ready
@@ -137,6 +137,10 @@ class Sessions:
         cursor, committed = self._apply_reserved_keys(cursor, committed)
         # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
         delivered = committed | DotSet(self._find_positions(request.yielded_ids))
+        if request.yielded:
+            yielded = await self._import_checkpoint(request.agent, request.yielded)
+            cursor, yielded = self._apply_reserved_keys(cursor, yielded)
+            delivered |= yielded
         return replace(
             cursor.with_committed(committed),
             handed=cursor.handed | delivered.without_positions(cursor.handed.by_task.get(SKIPPED_KEY, BitMap64())),
@@ -265,11 +269,12 @@ class Sessions:
         if is_covered:
             return dot_set
         # R14: this site once listed records that it now lacks, so its disk may have been rolled back.
-        if self._uncovered_cursors.get(agent_name) == checkpoint.cursor:
+        uncovered_cursors = self._uncovered_cursors.get(agent_name, [])
+        if checkpoint.cursor in uncovered_cursors:
             self._node.check_ready()
             # The recovery has not found them, so they were lost with two hubs. Omitting them skips no segment.
             return dot_set
-        self._uncovered_cursors[agent_name] = checkpoint.cursor
+        self._uncovered_cursors[agent_name] = [checkpoint.cursor, *uncovered_cursors[:1]]
         await self._node.disk.begin_recovery(f"agent {agent_name} has a checkpoint that is newer than its catalog")
         raise UnavailableError(f"{self._node.name} must recover its catalog before it can load this checkpoint.")
 

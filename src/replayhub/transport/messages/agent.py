@@ -56,6 +56,7 @@ class OpenAgent(SessionRequest[Checkpoint]):
     previous_session: Name | None = None  # If set, raise AgentFencedError instead of fencing any session but this one.
     disk_generation: int | None = None  # If set, a delayed copy of this request cannot fence anyone after a rebuild.
     yielded_ids: SegmentIds = []  # What `previous_session` yielded after `checkpoint`. It does not come again.
+    yielded: Checkpoint | None = None  # From `CreateCheckpoint`. It covers what no longer fits `yielded_ids`.
 
 
 class Delivery(msgspec.Struct, gc=False):

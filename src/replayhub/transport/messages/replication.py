@@ -85,6 +85,8 @@ class RegisterSite(Request[Empty]):
 
 MAX_DISCARD_COUNT = 10_000
 MAX_REVOKED_TOKEN_COUNT = 10_000
+MAX_FENCED_SESSION_COUNT = 16  # Of one agent.
+SHORT_SESSION_ID_LENGTH = 12
 MAX_MIRRORED_BYTES = 4 * 1024 * 1024  # Of all the dot sets in one report.
 MAX_REPORTED_STATUS_BYTES = 512 * 1024
 MAX_REPORT_BYTES = 6 * 1024 * 1024  # More than the sum of all parts at their limits.
@@ -99,6 +101,18 @@ class Discard(msgspec.Struct, array_like=True, frozen=True):
     nonce: int  # Distinguishes it from an earlier discard of the same segment.
 
 
+_ShortSessionId = Annotated[str, msgspec.Meta(max_length=SHORT_SESSION_ID_LENGTH)]
+
+
+class AgentHistory(msgspec.Struct, array_like=True, frozen=True):
+    """Orders an agent's processes and commits. `site.cursors.Cursor` describes the fields."""
+
+    fenced_ids: Annotated[tuple[_ShortSessionId, ...], msgspec.Meta(max_length=MAX_FENCED_SESSION_COUNT)] = ()
+    owner_id: _ShortSessionId | None = None
+    creation_id: _ShortSessionId | None = None
+    revision: Count = 0
+
+
 class SiteReport(msgspec.Struct):
     status: SiteStatus
     committed_cursors: PortableSets
@@ -110,6 +124,7 @@ class SiteReport(msgspec.Struct):
     time: Timestamp | None = None  # By the site's clock, like the times in `status`.
     # The last session ID of each, if the site knew it.
     removed_agents: Annotated[dict[Name, Name | None], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}
+    histories: Annotated[dict[Name, AgentHistory], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}
     known_agent_names: list[Name] = []  # Set by the hub: the agents of every report that it has stored, void ones too.
 
     @property
