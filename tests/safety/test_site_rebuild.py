@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from replayhub import AgentFencedError
 from replayhub.transport.messages.agent import Commit, OpenAgent
 from replayhub.transport.messages.status import MAX_REJECTION_COUNT
-from tests.harness import get_sorted_ids, pull_segments
+from tests.harness import create_arrays, get_sorted_ids, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
 
 
@@ -100,3 +100,47 @@ def test_running_agent_keeps_all_uncommitted_segments_across_a_rebuild(world, mo
         world.rebuild_site()
         assert not list(agent.pull())
     assert len(list(world.open_agent().pull())) == 5  # None was committed.
+
+
+def test_second_publisher_is_not_delivered_its_own_segment_after_a_rebuild(world):
+    arrays, agent = create_arrays(), world.open_agent()
+    for publisher in (world.open_agent("first"), agent):
+        publisher.publish(arrays, "liver").wait()
+    agent.commit()
+    world.rebuild_site()
+    assert not list(agent.pull())
+
+
+@pytest.mark.parametrize("is_report_void", [False, True])
+def test_concurrent_repeat_is_restored_from_a_report_or_checkpoint(world, is_report_void):
+    arrays, publishers = create_arrays(), [world.open_agent("first"), world.open_agent()]
+    world.partition_machines([world.site])
+    for publisher in publishers:
+        publisher.publish(arrays, "liver")
+    world.network.dropped_pairs.clear()
+    world.advance_time(60)
+    checkpoint = publishers[1].state_dict()
+    if is_report_void:
+        world.reissue_site_token()
+    world.rebuild_site()
+    agent = world.open_agent()
+    if is_report_void:
+        agent.load_state_dict(checkpoint)
+    agent.rewind()
+    assert not list(agent.pull())
+    assert len(list(world.open_agent("third").pull())) == 1
+
+
+def test_rejections_that_a_checkpoint_merges_beyond_the_limit_stay_in_effect(world):
+    agent, [segment_id] = world.open_agent(), world.add_segments(1)
+    world.advance_time(MIRROR_SECONDS)
+    agent.reject(segment_id, "before the checkpoint")
+    checkpoint = agent.state_dict()
+    world.reissue_site_token()
+    world.rebuild_site()
+    agent = world.open_agent()
+    for index in range(MAX_REJECTION_COUNT):
+        agent.reject(f"{index:064x}", "after the rebuild")
+    agent.load_state_dict(checkpoint)
+    world.rebuild_site()
+    assert not list(world.open_agent(start="all").pull())

@@ -36,7 +36,9 @@ class ClientSession:
         self._batch_number = 1
         self._create_id = create_id
 
-    def begin_reopen(self, checkpoint: Checkpoint | None, yielded_ids: Iterable[str] = (), yielded: Checkpoint | None = None) -> None:
+    def begin_reopen(
+        self, checkpoint: Checkpoint | None, yielded_ids: Iterable[str] = (), yielded: Checkpoint | None = None
+    ) -> None:
         """Replace this session by one that starts from `checkpoint`, unless another process has taken over."""
         self.pending_open = OpenAgent(
             self.agent_name,

@@ -7,7 +7,14 @@ from collections.abc import Callable
 from replayhub.client.connection import NodeConnection, clamp_socket_timeout
 from replayhub.client.session import ClientSession
 from replayhub.errors import InvalidRequestError, NotFoundError
-from replayhub.transport.messages.agent import Checkpoint, Commit, CreateCheckpoint, GetDiskGeneration, OpenAgent, SessionRequest
+from replayhub.transport.messages.agent import (
+    Checkpoint,
+    Commit,
+    CreateCheckpoint,
+    GetDiskGeneration,
+    OpenAgent,
+    SessionRequest,
+)
 from replayhub.transport.messages.base import R
 
 

@@ -4,20 +4,23 @@ import contextlib
 import itertools
 from dataclasses import replace
 
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.catalog.view import CatalogView
 from replayhub.errors import InvalidCheckpointError
 from replayhub.site.cursors import Cursor, CursorStore, merge_session_ids, shorten_session_id
 from replayhub.site.rejections import merge_rejections
+from replayhub.site.repeats import REPEATED_KEY, RepeatedPublications
 from replayhub.site.report_contents import EMPTY_PORTABLE_SET
 from replayhub.transport.messages.replication import AgentHistory, SiteReport
 from replayhub.transport.messages.status import AgentStatus
 
 
 class CursorMerger:
-    def __init__(self, catalog: CatalogView, cursors: CursorStore) -> None:
+    def __init__(self, catalog: CatalogView, cursors: CursorStore, repeats: RepeatedPublications) -> None:
         self._catalog = catalog
         self._cursors = cursors
+        self._repeats = repeats
         self._initial_cursors = dict(cursors.by_agent)  # As this process found them on the disk.
 
     async def restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
@@ -35,7 +38,7 @@ class CursorMerger:
                     continue
                 if name in statuses:
                     with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor counts as not mirrored.
-                        cursor = self._merge_progress(cursor, report, statuses[name])
+                        cursor = await self._merge_progress(cursor, report, statuses[name])
                 cursor = self._merge_sessions(cursor, report)
                 # Absence from a report proves no removal. An agent that has opened since this start is later than it.
                 if name in report.removed_agents and not self._has_opened(cursor):
@@ -45,6 +48,9 @@ class CursorMerger:
             await self._cursors.save(
                 [replace(item, delivered=item.committed, session=None) for item in cursors], presumed_handed
             )
+
+    async def restore_names(self, reports: list[SiteReport]) -> None:
+        await self._cursors.add_known_names({name for report in reports for name in report.known_agent_names})
 
     def _has_opened(self, cursor: Cursor) -> bool:
         """Return whether this process has opened the session of `cursor`."""
@@ -58,10 +64,11 @@ class CursorMerger:
             return False
         return cursor.agent not in self._cursors.by_agent or cursor.creation_id != initial.creation_id
 
-    def _merge_progress(self, cursor: Cursor, report: SiteReport, status: AgentStatus) -> Cursor:
+    async def _merge_progress(self, cursor: Cursor, report: SiteReport, status: AgentStatus) -> Cursor:
         name, history, rejections = cursor.agent, report.histories.get(cursor.agent), cursor.rejections
         committed, _ = import_dot_set(self._catalog, report.committed_cursors.get(name, b""))
         rejected, _ = import_dot_set(self._catalog, report.rejected_sets.get(name, EMPTY_PORTABLE_SET))
+        await self._repeats.restore_positions(name, rejected.by_task.get(REPEATED_KEY, BitMap64()))
         if history:
             if history.creation_id != cursor.creation_id:  # The disk's agent was removed, and its name reused.
                 removed_ids = self._initial_cursors.get(name, Cursor(name)).rejections

@@ -13,6 +13,7 @@ from replayhub.names import UNKNOWN_NAME
 from replayhub.node.base import Node
 from replayhub.segment.header import validate_size
 from replayhub.site.publication_records import ID_PREFIX_LENGTH, Publication, PublicationRecords
+from replayhub.site.repeats import RepeatedPublications
 from replayhub.site.reporter import DISCARDS_KEY
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import QUARANTINE, SHARDS, Chunk, DiskError, FileStatus
@@ -99,6 +100,7 @@ class Outbox:
         self._locks = KeyedLock()
         discards = node.database.get_value(DISCARDS_KEY, list[Discard]) or []
         self.records = PublicationRecords(self._files, discards)
+        self.repeats = RepeatedPublications(node)
         self._incomplete_ids: list[str] = []  # Loaded entries that lack a record or a row.
         self._pruned_ids: list[str] = []
         node.catalog.prune_listeners.append(self._apply_prunes)
@@ -151,7 +153,13 @@ class Outbox:
 
     async def _insert_rows(self, publications: list[Publication]) -> None:
         rows = [(item.segment_id, item.agent, item.time) for item in publications]
-        await self._database.write(lambda transaction: transaction.execute_many(_INSERT_PUBLICATION, rows))
+
+        def insert_rows(transaction: Transaction) -> None:
+            transaction.execute_many(_INSERT_PUBLICATION, rows)
+            listed = self._node.catalog.look_up([row[0] for row in rows], transaction, skip_damaged_adds=True).adds
+            self.repeats.record_repeats(transaction, (add for adds in listed.values() for add in adds.values()))
+
+        await self._database.write(insert_rows)
 
     def list_publications(self, segment_ids: Iterable[str]) -> list[Publication]:
         """Return the publications of those `segment_ids` that are queued or lost."""
@@ -361,8 +369,9 @@ class Outbox:
         await self.complete_entry(self._pruned_ids.pop(), "pruned")
 
     def find_published(self, agent_name: str, segment_ids: Iterable[str]) -> set[str]:
-        sql = f"SELECT id FROM publications WHERE {ID_IN_LIST} AND agent = ?"
-        return {digest.hex() for (digest,) in self._database.query(sql, encode_list(segment_ids), agent_name)}
+        parameters = encode_list(segment_ids), agent_name
+        queries = (f"SELECT id FROM {table} WHERE {ID_IN_LIST} AND agent = ?" for table in ("publications", "repeats"))
+        return {digest.hex() for sql in queries for (digest,) in self._database.query(sql, *parameters)}
 
     def find_first_publication(self, segment_id: str) -> tuple[str, float] | None:
         """Return the agent that first published a segment at this site, and the time."""

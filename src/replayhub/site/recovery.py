@@ -9,7 +9,6 @@ from replayhub.node.hedging import run_hedged
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursor_merge import CursorMerger
-from replayhub.site.cursors import CursorStore
 from replayhub.site.discards import Discarder
 from replayhub.site.mirror import CatalogMirror
 from replayhub.transport.messages.recovery import GetRemovalSync
@@ -29,17 +28,16 @@ def is_registered(node: Node) -> bool:
 
 class SiteRecovery:
     def __init__(
-        self, node: Node, cursors: CursorStore, mirror: CatalogMirror, discarder: Discarder, tokens: AgentTokens
+        self, node: Node, merger: CursorMerger, mirror: CatalogMirror, discarder: Discarder, tokens: AgentTokens
     ) -> None:
         self._node = node
         self._catalog = node.catalog
         self._links = node.links
-        self._cursors = cursors
+        self._merger = merger
         self._mirror = mirror
         self._discarder = discarder
         self._tokens = tokens
         self._exchange_counts: dict[HubLink, int] = {}
-        self._merger = CursorMerger(node.catalog, cursors)
         node.rollback_check.hub_checks.append(self._check_report)
 
     async def _check_report(self, link: HubLink) -> None:
@@ -99,7 +97,7 @@ class SiteRecovery:
         was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
         presumed_handed = DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet()
         await self._merger.restore_cursors(report, presumed_handed)
-        await self._cursors.add_known_names({name for item in stored for name in item.known_agent_names})
+        await self._merger.restore_names(stored)
         await self._restore_withdrawals(stored)
         await self._node.disk.finish_recovery(generation, stored[0].recovery_count if stored else 0)
 

@@ -6,10 +6,12 @@ from typing import NamedTuple
 
 import msgspec
 
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set
 from replayhub.catalog.view import CatalogView
 from replayhub.site.cursors import Cursor, merge_session_ids
 from replayhub.site.rejections import find_rejected_positions
+from replayhub.site.repeats import REPEATED_KEY, RepeatedPublications
 from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, AgentHistory
 from replayhub.transport.messages.status import MAX_AGENT_COUNT
 
@@ -24,6 +26,7 @@ class ExportedCursors(NamedTuple):
 
 class _Export(NamedTuple):
     cursor: Cursor
+    repeated: BitMap64
     committed: bytes
     rejected: bytes
 
@@ -33,7 +36,8 @@ class _Export(NamedTuple):
 
 
 class CursorExporter:
-    def __init__(self, catalog: CatalogView) -> None:
+    def __init__(self, catalog: CatalogView, repeats: RepeatedPublications) -> None:
+        self._repeats = repeats
         self._catalog = catalog
         self._exports: dict[str, _Export] = {}
 
@@ -53,7 +57,9 @@ class CursorExporter:
         return result
 
     async def _export_cursor(self, cursor: Cursor) -> _Export:
-        previous = self._exports.get(cursor.agent)
+        previous, repeated = self._exports.get(cursor.agent), self._repeats.get_positions(cursor.agent)
+        if previous and previous.repeated != repeated:
+            previous = None
         if previous and previous.cursor is cursor:
             return previous
         await asyncio.sleep(0)
@@ -61,8 +67,9 @@ class CursorExporter:
             rejected = previous.rejected
         else:
             positions = find_rejected_positions(self._catalog, cursor.rejections)
-            rejected = export_dot_set(self._catalog, DotSet(positions)) if positions else b""
-        return _Export(cursor, export_dot_set(self._catalog, cursor.committed), rejected)
+            excluded = DotSet(positions, {REPEATED_KEY: repeated} if repeated else {})
+            rejected = export_dot_set(self._catalog, excluded) if positions or repeated else b""
+        return _Export(cursor, repeated, export_dot_set(self._catalog, cursor.committed), rejected)
 
 
 def export_histories(cursors: list[Cursor], removals: dict[str, tuple[str, ...]]) -> dict[str, AgentHistory]:

@@ -11,6 +11,7 @@ from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import CursorStore
+from replayhub.site.repeats import RepeatedPublications
 from replayhub.site.report_contents import CursorExporter, export_histories
 from replayhub.transport.messages.base import normalize_reason
 from replayhub.transport.messages.replication import Discard, GetSiteReport, SiteReport, StoreSiteReport
@@ -29,7 +30,12 @@ SYNC_TIMEOUT_SECONDS = 5.0  # For each of two calls, within the default timeout 
 
 class Reporter:
     def __init__(
-        self, node: Node, cursors: CursorStore, tokens: AgentTokens, get_status: Callable[[], SiteStatus]
+        self,
+        node: Node,
+        cursors: CursorStore,
+        repeats: RepeatedPublications,
+        tokens: AgentTokens,
+        get_status: Callable[[], SiteStatus],
     ) -> None:
         self._node = node
         self._cursors = cursors
@@ -40,7 +46,7 @@ class Reporter:
         self._last_commit_count = 0
         self._last_urgent_state: object = None
         self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
-        self._exporter = CursorExporter(node.catalog)
+        self._exporter = CursorExporter(node.catalog, repeats)
         self._export_lock = asyncio.Lock()
         self._omitted_names: list[str] = []
         self._errors: dict[str, str] = {}  # Why the latest report was not stored, by hub name.

@@ -23,6 +23,7 @@ from replayhub.node.base import Node
 from replayhub.site.cursors import WILDCARD_PREFIX, Cursor, CursorStore, Session, shorten_session_id
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.rejections import drop_pruned_rejections, find_rejected_positions, merge_rejections
+from replayhub.site.repeats import REPEATED_KEY, RepeatedPublications
 from replayhub.transport.messages.agent import (
     Checkpoint,
     Commit,
@@ -48,10 +49,13 @@ PROVISIONAL_PREFIX = "provisional:"  # Of a cursor from an unchecked disk. A reo
 
 
 class Sessions:
-    def __init__(self, node: Node, cursors: CursorStore, mirror: CatalogMirror, network_id: str) -> None:
+    def __init__(
+        self, node: Node, cursors: CursorStore, repeats: RepeatedPublications, mirror: CatalogMirror, network_id: str
+    ) -> None:
         self._node = node
         self._catalog = node.catalog
         self._cursors = cursors
+        self._repeats = repeats
         self._mirror = mirror
         self._network_id = network_id
         self._uncovered_cursors: dict[str, list[str]] = {}  # The latest two of each agent, as one open has two.
@@ -134,12 +138,12 @@ class Sessions:
             committed = DotSet()
         if request.agent not in self._cursors.by_agent:
             cursor = replace(cursor, creation_id=short_id)
-        cursor, committed = self._apply_reserved_keys(cursor, committed)
+        cursor, committed = await self._apply_reserved_keys(cursor, committed)
         # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
         delivered = committed | DotSet(self._find_positions(request.yielded_ids))
         if request.yielded:
             yielded = await self._import_checkpoint(request.agent, request.yielded)
-            cursor, yielded = self._apply_reserved_keys(cursor, yielded)
+            cursor, yielded = await self._apply_reserved_keys(cursor, yielded)
             delivered |= yielded
         return replace(
             cursor.with_committed(committed),
@@ -157,11 +161,13 @@ class Sessions:
             raise UnavailableError(f"{self._node.name} must recover its agents' names before it can apply start.")
         return not self._cursors.has_lost_cursor(agent_name)
 
-    def _apply_reserved_keys(self, cursor: Cursor, dot_set: DotSet) -> tuple[Cursor, DotSet]:
-        """Move the entries REJECTED_KEY and SKIPPED_KEY from `dot_set` to `cursor`."""
+    async def _apply_reserved_keys(self, cursor: Cursor, dot_set: DotSet) -> tuple[Cursor, DotSet]:
+        """Remove the entries with reserved keys from `dot_set`, and apply them to the agent of `cursor`."""
         by_task = dict(dot_set.by_task)
         if rejected := by_task.pop(REJECTED_KEY, None):
             cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
+        if repeated := by_task.pop(REPEATED_KEY, None):
+            await self._repeats.restore_positions(cursor.agent, repeated)
         if skipped := by_task.pop(SKIPPED_KEY, None):
             cursor = replace(cursor, handed=cursor.handed | DotSet(by_task={SKIPPED_KEY: skipped}))
         return cursor, DotSet(dot_set.any_task, by_task)
@@ -251,6 +257,8 @@ class Sessions:
         if rejections := self._cursors.by_agent.get(agent_name, Cursor(agent_name)).rejections:
             rejected = find_rejected_positions(self._catalog, rejections)
             dot_set = DotSet(dot_set.any_task, dot_set.by_task | {REJECTED_KEY: rejected})
+        if repeated := self._repeats.get_positions(agent_name):
+            dot_set = DotSet(dot_set.any_task, dot_set.by_task | {REPEATED_KEY: repeated})
         cursor = base64.b64encode(export_dot_set(self._catalog, dot_set)).decode()
         return Checkpoint(CHECKPOINT_VERSION, self._network_id, self._node.name, agent_name, cursor)
 

@@ -18,6 +18,7 @@ from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
 from replayhub.site import discards, outbox_monitor, prefetch, reporter
 from replayhub.site.agent_tokens import AgentTokens
+from replayhub.site.cursor_merge import CursorMerger
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
 from replayhub.site.egress import Egress
@@ -70,16 +71,19 @@ class Site(Node):
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.outbox_monitor = outbox_monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
-        self.sessions = Sessions(self, self.cursors, self.mirror, options.network_id)
+        repeats = self.outbox.repeats
+        self.sessions = Sessions(self, self.cursors, repeats, self.mirror, options.network_id)
         self._needs = needs = AgentNeeds(self.name, self.catalog, self.cursors.by_agent, self.outbox.find_published)
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
-        self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)
+        self.reporter = reporter.Reporter(self, self.cursors, repeats, self.agent_tokens, self.get_status)
         self.discarder = discards.Discarder(self, self.outbox, self.egress, self.reporter)
-        self.recovery = SiteRecovery(self, self.cursors, self.mirror, self.discarder, self.agent_tokens)
+        self.recovery = SiteRecovery(
+            self, CursorMerger(self.catalog, self.cursors, repeats), self.mirror, self.discarder, self.agent_tokens
+        )
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
         self.read_pool = AdmissionPool(
             "downloads", environment.random, slot_count=64, client_slot_count=64, client_queue_length=256

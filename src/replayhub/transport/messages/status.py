@@ -46,7 +46,7 @@ class AgentStatus(msgspec.Struct):
         latest = []
         for segment_id, reason in reversed(self.rejections.items()):
             limit_bytes -= len(segment_id) + len(reason.encode())
-            if limit_bytes < 0:
+            if limit_bytes < 0 or len(latest) == MAX_REJECTION_COUNT:  # A recovery can merge more.
                 break
             latest.append((segment_id, reason))
         return msgspec.structs.replace(self, rejections=dict(reversed(latest)))
