@@ -43,7 +43,7 @@ class AgentStatus(msgspec.Struct):
         self.rejection_count = max(self.rejection_count, len(self.rejections))
 
     def limit_reasons(self, limit_bytes: int) -> "AgentStatus":
-        latest = []
+        latest: list[tuple[str, str]] = []
         for segment_id, reason in reversed(self.rejections.items()):
             limit_bytes -= len(segment_id) + len(reason.encode())
             if limit_bytes < 0 or len(latest) == MAX_REJECTION_COUNT:  # A recovery can merge more.
