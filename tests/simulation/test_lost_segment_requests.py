@@ -97,3 +97,14 @@ def test_pull_examines_lost_segments_again_only_after_one_has_left_the_list(worl
     world.apply_prune(segment_ids[:1])
     assert not list(pull := agent.pull())
     assert pull.pending_count == 19
+
+
+def test_surveys_of_lost_segments_pause_during_uploads(world):
+    list_segments_without_copies(world, 3000)
+    hub = world.hubs[0]
+    world.start_stalled_upload(hub, 0)
+    world.advance_time(0.1)
+    with mock.patch.object(hub.node.surveyor, "survey_hubs", wraps=hub.node.surveyor.survey_hubs) as survey_hubs:
+        world.run_coroutine(hub.node.replicas.index.schedule_checks(hub.node.replicas.index.list_lost_ids(3000)), hub)
+        world.advance_time(0.9)
+    assert 1 <= survey_hubs.call_count <= 2

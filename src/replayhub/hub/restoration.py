@@ -1,5 +1,6 @@
 """Obtains the replicas that this hub should hold, fewest copies first, and finds out which segments are lost (P2)."""
 
+import asyncio
 import contextlib
 import logging
 from collections import defaultdict
@@ -22,6 +23,7 @@ logger = logging.getLogger(__name__)
 ACQUISITION_BATCH_SIZE = 64
 ACQUISITION_CONCURRENCY = 8
 ACQUISITION_CONCURRENCY_DURING_UPLOADS = 2
+LOST_BATCH_PAUSE_SECONDS = 0.5
 
 
 class Restorer:
@@ -60,6 +62,10 @@ class Restorer:
 
         futile = {replica.id: replica for replica in doubtful if is_futile(replica)}
         await self._record_failures(list(futile.values()), survey)
+        lost_count = sum(replica.partner == LOST for replica in futile.values())
+        if lost_count == SURVEY_BATCH_SIZE and self._moves.has_recent_upload():
+            # R18: any hub's restart makes all lost rows due, and an upload's commits would wait behind their batches.
+            await asyncio.sleep(LOST_BATCH_PAUSE_SECONDS)
         return [replica for replica in replicas if replica.id not in futile]
 
     async def _delegate_cached(self, failed: list[Replica], survey: Survey) -> None:

@@ -46,6 +46,7 @@ class Deliverer:
         self._sessions = sessions
         self._prefetcher = prefetcher
         self._needs = needs
+        prefetcher.is_lost = lambda segment_id: segment_id in lost_ids
         self._create_scan = functools.partial(PullScan, node.catalog, node.cache, prefetcher, needs, lost_ids)
         self._scans: dict[str, tuple[Pull, PullScan]] = {}  # The first request and state of each agent's latest pull.
 
@@ -53,6 +54,7 @@ class Deliverer:
         deadline = get_time() + request.wait_seconds
         initial_progress = self._node.fetcher.get_progress()
         while True:
+            start_time = get_time()
             async with self._cursors.locks.hold(request.agent):
                 cursor, session = self._sessions.get_session(request)
                 if session.batch_number == request.batch_number:
@@ -73,6 +75,8 @@ class Deliverer:
                 return PullBatch(deliveries, scan.is_finished, next_batch_number, len(scan.lost), has_progress)
             if has_advanced:
                 await asyncio.sleep(0)
+                if scan.lost:  # An upload takes many steps of the event loop, and each would wait for a whole window.
+                    await asyncio.sleep(min(get_time() - start_time, RETRY_SECONDS))
             else:
                 await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, deadline - get_time()))
                 scan.retry_deferred()

@@ -50,6 +50,7 @@ class Prefetcher:
         self.fetched_positions = BitMap64()  # A hint at what the cache holds, with which a pull finds it first.
         self.failed_positions = BitMap64()  # Their latest download failed, so a pull requests them after the others.
         self.deferred_positions = BitMap64()  # Those that failed in the present pass over `failed_positions`.
+        self.is_lost: Callable[[str], bool] = lambda _segment_id: False
         self.download_ended = Signal()
         self.queue: BalancedQueue[Job] = BalancedQueue(MAX_GROUP_LENGTH)
         self._node = node
@@ -157,6 +158,8 @@ class Prefetcher:
             self.download_ended.notify()
 
     def _is_worth_prefetching(self, add: Add) -> bool:
+        if self.is_lost(add.id):
+            return False
         agent_names = self._needs.find_needing_agents(add.id)
         if not agent_names and self._needs.has_skipping_agent():
             return False
