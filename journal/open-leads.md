@@ -11,8 +11,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - An unreadable directory of replicas should make a hub refuse its peers' segments with that prefix too.
 - If a full disk fails `append_records` after a join code is claimed, the code is still used up.
 - A site's repair copy stays in its evictable cache while no two hubs can store it, although it may be the last copy.
-- Each flap of a link makes all repair retries due again, which may prolong a restart storm.
-- Every site fetches a hub's whole list of lost segments repeatedly: 129 of 224 profile samples in one overloaded run.
 - `audit` dates a prune by one hub's clock, which made it 14 days wrong in one run with skewed clocks.
 - A restore brings back a `metrics.token` that was replaced after the backup.
 - An I/O error inside SQLite during the catalog's migration logged a traceback at `91a5c58`.

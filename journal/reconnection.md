@@ -19,4 +19,4 @@ seventh of the pause, presumably with connections that their senders had abandon
 
 **Choice.** No back-off. It would delay the end of every long partition, whereas this delay follows only a pause, and the
 other hubs serve meanwhile. A back-off was not built, so its gain is unknown. With many more sites, try it first for sites that
-already reach two other hubs.
+already reach two other hubs. The fix of [K33c](bugs/k33c-pings-to-paused-hub.md) later added one for sites.
