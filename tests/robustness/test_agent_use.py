@@ -175,7 +175,8 @@ def test_repeated_flush_reports_every_lost_segment(create_network, monkeypatch):
         network.sites[0].get_segment_path(segment_id).unlink()
     shutil.rmtree(network.sites[0].data_path / "segments" / "publications")
     network.sites[0].execute_sql("DELETE FROM unsaved_segments")  # Only the agent knows of them now.
-    network.sites[0].start()
+    for node in network.nodes.values():  # Only a checked disk is evidence of a loss.
+        node.start()
     run_before_request(monkeypatch, GetReceipts, raise_interrupt)
     with pytest.raises(KeyboardInterrupt):
         agent.flush()
