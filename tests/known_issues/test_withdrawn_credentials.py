@@ -9,9 +9,7 @@ from replayhub.catalog.settings import SchemaPolicy
 from replayhub.errors import AuthenticationError, UnavailableError
 from replayhub.transport.messages.replication import ReadSmallReplicas
 from replayhub.transport.messages.safety import ListSchemas
-from replayhub.transport.tokens import hash_token
-from tests.harness import create_arrays, publish_saved, wait_until
-from tests.harness.scripted_world import list_segment_ids
+from tests.harness import publish_saved, wait_until
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K12: an uninformed hub relays a removed hub's records")
@@ -36,19 +34,6 @@ def test_removed_hub_reads_no_segment_from_an_uninformed_hub(world):
     world.remove_hub(removed_hub)
     with pytest.raises((AuthenticationError, UnavailableError)):
         world.call_node(uninformed_hub, ReadSmallReplicas(segment_ids), removed_hub.name)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K15: the outbox does not record a publication's token")
-def test_publication_with_a_replaced_agent_token_is_not_uploaded_after_a_rollback(world):
-    former_agent, site = world.open_agent(), world.site
-    world.run_coroutine(site.node.agent_tokens.record_current(site.node.options.agent_token_hash), site)
-    site.take_backup()
-    world.run_coroutine(site.node.agent_tokens.record_current(hash_token("replacement")), site)
-    world.roll_back_site()
-    with contextlib.suppress(AuthenticationError):
-        former_agent.publish(create_arrays(), "liver")
-    world.advance_time(60)
-    assert not list_segment_ids(world.hubs[0])
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K16: cache paths do not depend on the token")

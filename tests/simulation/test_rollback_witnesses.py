@@ -102,7 +102,7 @@ def test_two_restarted_hubs_save_while_all_others_are_down(world):
     assert world.list_holders(segment_id) == world.hubs[:2]
 
 
-def test_rolled_back_hub_lists_nothing_until_the_informed_hub_answers(world):
+def roll_back_hub_behind_prune(world):
     restored_hub, informed_hub, uninformed_hub = world.hubs
     segment_ids = world.add_segments(1)
     world.site.crash()
@@ -113,6 +113,12 @@ def test_rolled_back_hub_lists_nothing_until_the_informed_hub_answers(world):
     restored_hub.replace_disk(restored_hub.backup)
     restored_hub.disk.is_stale = False
     restart_machines(world, [restored_hub, uninformed_hub])
+    return segment_ids
+
+
+def test_rolled_back_hub_lists_nothing_until_the_informed_hub_answers(world):
+    restored_hub, informed_hub, _ = world.hubs
+    roll_back_hub_behind_prune(world)
     with pytest.raises(UnavailableError, match=informed_hub.name):
         world.call_node(restored_hub, ListSegments())
     restart_machines(world, [informed_hub])

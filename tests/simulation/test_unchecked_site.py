@@ -1,6 +1,15 @@
 """A site that was rolled back to a snapshot gives no answer that depends on its unchecked disk."""
 
+import contextlib
+
+import pytest
+
+from replayhub.errors import AuthenticationError, UnavailableError
+from replayhub.transport.messages.safety import DiscardOutbox
+from replayhub.transport.tokens import hash_token
 from tests.harness import create_arrays, pull_segments
+from tests.harness.blocking_world import MIRROR_SECONDS
+from tests.harness.scripted_world import list_segment_ids
 
 
 def test_commit_before_the_rollback_check_covers_yielded_segments(world):
@@ -75,3 +84,43 @@ def test_running_agent_commits_at_a_site_that_restarted_offline(world):
     world.network.dropped_pairs.clear()
     world.advance_time(30)
     assert not list(agent.pull())
+
+
+def test_publication_with_a_replaced_agent_token_is_not_uploaded_after_a_rollback(world):
+    former_agent, site = world.open_agent(), world.site
+    world.run_coroutine(site.node.agent_tokens.record_current(site.node.options.agent_token_hash), site)
+    site.take_backup()
+    world.run_coroutine(site.node.agent_tokens.record_current(hash_token("replacement")), site)
+    world.roll_back_site()
+    with contextlib.suppress(AuthenticationError):
+        former_agent.publish(create_arrays(), "liver")
+    world.advance_time(60)
+    assert not list_segment_ids(world.hubs[0])
+    assert len(site.node.outbox.entries) == 1
+
+
+def test_rollback_that_no_hub_detects_does_not_fence_the_only_process(world):
+    world.open_agent()
+    world.add_segments(2)
+    world.advance_time(MIRROR_SECONDS)
+    world.partition_machines([world.site])
+    world.site.take_backup()
+    agent = world.open_agent()
+    pull_segments(agent, 2)
+    world.roll_back_site(offline_seconds=0)
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    assert not [segment for segment in agent.pull() if not segment.redelivered]
+
+
+def test_discard_before_the_rollback_check_holds_a_segment_without_deleting_it(world):
+    world.partition_machines([world.site])
+    segment_id = world.open_agent().publish(create_arrays(), "liver").segment_id
+    world.site.take_backup()
+    world.roll_back_site()
+    with pytest.raises(UnavailableError, match="rolled back"):
+        world.call_node(world.site, DiscardOutbox([segment_id]))
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    assert segment_id in world.site.disk.durable.names
+    assert not world.list_holders(segment_id)

@@ -50,6 +50,12 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     problems += [_describe_unlisted(hub) for hub in hubs.values() if hub.unlisted_count]
     problems += _find_cap_problems(hubs)
     problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]
+    problems += [
+        f"{name} has sent no valid report, so it is down, starting or recovering. Have it run 'replayhub doctor'."
+        for name in site_names
+        if name not in latest
+        and any(hub.unreported_seconds.get(name, 0) > MAX_REPORT_AGE_SECONDS for hub in hubs.values())
+    ]
     problems += map(str, [*find_saving_problems(hubs.values()), *clock_problems])
     return NetworkStatus(
         time=now,

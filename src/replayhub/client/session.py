@@ -11,11 +11,13 @@ from replayhub.transport.messages.agent import (
     CreateCheckpoint,
     Delivery,
     OpenAgent,
+    OpenedCheckpoint,
     Pull,
     PullBatch,
     Start,
 )
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
+from replayhub.transport.messages.sync import DiskVersion
 
 ProgressRequest = TypeVar("ProgressRequest", Commit, CreateCheckpoint)
 
@@ -32,6 +34,7 @@ class ClientSession:
         self.yielded: Checkpoint | None = None  # Covers the IDs that `uncommitted_ids` has evicted.
         self.uncovered_count = 0  # Of the segments yielded since `committed` and `yielded`.
         self.timed_out_ids: set[str] = set()  # The deliveries that were unreadable when a pull last timed out.
+        self.witnessed_disk: DiskVersion | None = None
         self.pull_number = 0
         self._batch_number = 1
         self._create_id = create_id
@@ -49,7 +52,8 @@ class ClientSession:
             yielded=yielded,
         )
 
-    def complete_open(self, request: OpenAgent, committed: Checkpoint) -> None:
+    def complete_open(self, request: OpenAgent, committed: OpenedCheckpoint) -> None:
+        self.witnessed_disk = committed.disk
         self.unyielded.clear()
         self.uncommitted_ids = deque(request.yielded_ids, maxlen=MAX_BATCH_ID_COUNT)
         self.yielded, self.uncovered_count = request.yielded, len(request.yielded_ids)
@@ -72,6 +76,7 @@ class ClientSession:
         return Pull(self.agent_name, self.id, self._batch_number, self.pull_number, batch_size, tasks, wait_seconds)
 
     def receive_batch(self, batch: PullBatch) -> None:
+        self.witnessed_disk = batch.disk
         # No call separates the two assignments, so a KeyboardInterrupt cannot cause a received batch to be repeated.
         self.unyielded |= {delivery.segment.id: delivery for delivery in batch.deliveries}
         self._batch_number = batch.next_batch_number

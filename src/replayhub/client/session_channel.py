@@ -8,11 +8,11 @@ from replayhub.client.connection import NodeConnection, clamp_socket_timeout
 from replayhub.client.session import ClientSession
 from replayhub.errors import InvalidRequestError, NotFoundError
 from replayhub.transport.messages.agent import (
-    Checkpoint,
     Commit,
     CreateCheckpoint,
     GetDiskGeneration,
     OpenAgent,
+    OpenedCheckpoint,
     SessionRequest,
 )
 from replayhub.transport.messages.base import R
@@ -47,7 +47,8 @@ class SessionChannel:
                 self.session.pending_open = None  # The site refused it, so the previous session still applies.
                 raise
 
-    def _send_open(self, request: OpenAgent) -> Checkpoint:
+    def _send_open(self, request: OpenAgent) -> OpenedCheckpoint:
+        request.witnessed_disk = self.session.witnessed_disk
         channel, timeout_seconds = self.connection.channel, clamp_socket_timeout(self.connection.timeout_seconds)
         request.disk_generation = channel.call(GetDiskGeneration(), timeout_seconds)
         return channel.call(request, timeout_seconds)
@@ -56,12 +57,16 @@ class SessionChannel:
         with self.hold_session():
             self.open_session()
             try:
-                return self.connection.call(create_request())
+                return self._send_request(create_request())
             except NotFoundError:
                 # The site was rebuilt. This process knows its progress better than the mirror on the hubs does.
                 self.session.begin_reopen(self.session.committed, self.session.uncommitted_ids, self.session.yielded)
             self.open_session()
-            return self.connection.call(create_request())
+            return self._send_request(create_request())
+
+    def _send_request(self, request: SessionRequest[R]) -> R:
+        request.witnessed_disk = self.session.witnessed_disk
+        return self.connection.call(request)
 
     def commit(self) -> None:
         with self.hold_session():

@@ -322,6 +322,7 @@ class Hub(Node):
         site_times, network_time = self.clock.get_site_times().items(), self.clock.get_time()
         times = {name: time for name, time in site_times if principal.role == "operator" or principal.name == name}
         times[self.name] = self.environment.get_wall_time()
+        unreported_seconds = self.reports.get_unreported_seconds(self.sync.site_heads)
         return status.HubStatus(
             **self.get_common_status(),
             state=self._get_state_name(),
@@ -353,6 +354,7 @@ class Hub(Node):
             clock_offsets={name: time - network_time for name, time in times.items()},
             pending_record_count=count_missing(heads, self.catalog.pending_heads),
             sync_lag={link.name: count_missing(link.heads, heads) for link in self.links if link.heads is not None},
+            unreported_seconds=unreported_seconds if principal.role == "operator" else {},
             sites=self.reports.list_sites() if principal.role == "operator" else [],
         )
 

@@ -1,5 +1,7 @@
 """What a hub believes of a peer beyond its token, which may belong to a hub whose removal has not arrived yet."""
 
+from collections import defaultdict
+
 import msgspec
 
 from replayhub.concurrency import get_time
@@ -9,6 +11,7 @@ from replayhub.node.links import HubLink, HubLinks
 from replayhub.transport.messages.sync import HubSignature, Sync
 
 FIRST_RESPONSES_TIMEOUT_SECONDS = 1.0
+MAX_PROCESS_COUNT = 16
 
 
 def _encode_challenge(sender_name: str, receiver_name: str, session: int) -> bytes:
@@ -27,6 +30,23 @@ class PeerTrust:
         self._signer = signer
         self._reported_removals: dict[HubLink, list[str]] = {}
         self._first_responses_deadline: float | None = None
+        # For each recent process that polled as a member, the `exchange_count` of the link at its first poll.
+        self._first_polls: defaultdict[HubLink, dict[int, int]] = defaultdict(dict)
+        self._dialled_processes: dict[HubLink, tuple[int, int]] = {}  # The latest exchange number and its incarnation.
+
+    def record_process(self, link: HubLink, exchange_number: int, incarnation: int) -> None:
+        """Store which process answered at `link.url`."""
+        self._dialled_processes[link] = max(self._dialled_processes.get(link, (0, 0)), (exchange_number, incarnation))
+
+    def check_process(self, link: HubLink, incarnation: int) -> None:
+        """R2: refuse a clone, which is a process since whose first poll another one has answered at `link.url`."""
+        first_polls = self._first_polls[link]
+        exchange_count = first_polls[incarnation] = first_polls.pop(incarnation, link.exchange_count)
+        if len(first_polls) > MAX_PROCESS_COUNT:
+            del first_polls[next(iter(first_polls))]
+        exchange_number, dialled_incarnation = self._dialled_processes.get(link, (0, 0))
+        if exchange_number > exchange_count and dialled_incarnation != incarnation:
+            raise UnavailableError(f"Another process answers as hub {link.name} at {link.url}. Stop this copy.")
 
     def sign_session(self, link: HubLink) -> HubSignature | None:
         return self._signer.sign_message(_encode_challenge(self._own_name, link.name, link.remote_session))

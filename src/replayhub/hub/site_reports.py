@@ -1,6 +1,7 @@
 """The registrations of sites, and the mirror of their cursors and status (R16)."""
 
 import asyncio
+from collections.abc import Container
 from typing import NamedTuple
 
 import msgspec
@@ -9,7 +10,7 @@ from msgspec.structs import asdict, replace
 from replayhub.catalog.database import Transaction
 from replayhub.catalog.dot_sets import DotSet
 from replayhub.catalog.settings import Credential, SiteRegistration
-from replayhub.concurrency import KeyedLock
+from replayhub.concurrency import KeyedLock, get_time
 from replayhub.errors import ConflictError, LimitExceededError, PermissionDeniedError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.learned_sets import LearnedSets
@@ -71,6 +72,7 @@ class SiteReports:
         self._author = author
         self._tokens = TokenIndex(self._settings)
         self._locks = KeyedLock()
+        self._start_time = get_time()
         self._summaries: dict[str, _Summary] = {}
         for site_name, time in node.database.query("SELECT site, time FROM site_reports"):
             report = self._read_report(site_name)
@@ -128,6 +130,18 @@ class SiteReports:
 
     def list_sites(self) -> list[ReportedSite]:
         return [ReportedSite(item.status, item.time, item.site_time) for item in self._list_valid_summaries()]
+
+    def get_unreported_seconds(self, connected_names: Container[str]) -> dict[str, float]:
+        """A site that is not ready sends no report. Omit sites that have neither registered nor connected yet."""
+        now, uptime_seconds = self._node.environment.get_wall_time(), get_time() - self._start_time
+        credentials, registrations = self._settings.get_all(Credential), self._settings.get_all(SiteRegistration)
+        return {
+            name: max(0.0, min(uptime_seconds, now - credentials[name].time))
+            for name in self._settings.list_site_names()
+            if (name in registrations or name in connected_names)
+            and self._settings.get_access_state(name) == "active"
+            and self._get_valid_summary(name) is None
+        }
 
     def list_active_cursors(self) -> list[DotSet]:
         """Return, from memory, the committed cursors of the active agents.

@@ -96,6 +96,7 @@ class HubSync:
             raise InvalidRequestError(f"A sync request with the token of {link.name} must name it as its sender.")
         if request.session:  # A first request must not wait: its sender's own check waits for the response.
             await self._trust.check_membership(link.name)
+        self._trust.check_process(link, request.sender.disk.incarnation)
         link.observe_state(request.sender)
         self._last_poll_times[link.name] = get_time()
         session = link.session

@@ -61,6 +61,8 @@ def generate_samples(status: HubStatus | SiteStatus, now: float) -> Iterator[Sam
     yield from (Sample("link_up", link.is_up, labels | {"peer": link.name}) for link in status.links)
     if isinstance(status, HubStatus):
         yield from (Sample("sync_lag_records", lag, labels | {"peer": peer}) for peer, lag in status.sync_lag.items())
+        for name, seconds in status.unreported_seconds.items():
+            yield Sample("report_age_seconds", seconds, {"node": name, "role": "site"})
         for report in status.sites:
             yield Sample("report_age_seconds", now - report.time, {"node": report.status.name, "role": "site"})
             if now - report.time <= MAX_REPORT_AGE_SECONDS:  # An older one would contradict other hubs' reports.

@@ -36,6 +36,8 @@ class PeerChecks(Protocol):
 
     def record_removals(self, link: HubLink, removed_names: list[str]) -> None: ...
 
+    def record_process(self, link: HubLink, exchange_number: int, incarnation: int) -> None: ...
+
     async def check_membership(self, hub_name: str) -> None: ...
 
 
@@ -101,6 +103,7 @@ class CatalogFollower:
         if response.hub.name != link.name:
             raise ConfigurationError(f"{link.url} should be hub {link.name}, but hub {response.hub.name} answered.")
         if self.peer_checks:
+            self.peer_checks.record_process(link, exchange_number, response.hub.disk.incarnation)
             self.peer_checks.record_removals(link, response.removed_hubs)
             await self.peer_checks.check_membership(link.name)
         if link.session != session:

@@ -24,7 +24,7 @@ class AgentTokens:
             raise AuthenticationError(
                 f"{name} was restored with a token that had been replaced. Run 'replayhub kit reissue' there."
             )
-        return Principal("agent", name)
+        return Principal("agent", name, self._current_hash)
 
     def check_write_access(self) -> None:
         """Until its recovery ends, a site cannot know whether the token that it started with had been replaced."""
@@ -33,6 +33,14 @@ class AgentTokens:
                 f"{self._node.name} {self._node.get_not_ready_reason()}. "
                 "Until then it accepts publications and discards only after 'replayhub kit reissue', "
                 "which invalidates the kits of running agents."
+            )
+
+    def check_discard_access(self) -> None:
+        """A publication can be held if the rollback check finds its token replaced, but a deletion cannot be undone."""
+        self.check_write_access()
+        if (reason := self._node.get_not_ready_reason()) and self._current_hash == self._initial_hash:
+            raise UnavailableError(
+                f"{self._node.name} {reason}. Until then it deletes segments only after 'replayhub kit reissue'."
             )
 
     async def record_current(self, token_hash: str) -> None:

@@ -51,6 +51,11 @@ class Deliverer:
         self._scans: dict[str, tuple[Pull, PullScan]] = {}  # The first request and state of each agent's latest pull.
 
     async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
+        batch = await self._wait_for_batch(request)
+        batch.disk = self._node.disk.get_version()
+        return batch
+
+    async def _wait_for_batch(self, request: Pull) -> PullBatch:
         deadline = get_time() + request.wait_seconds
         initial_progress = self._node.fetcher.get_progress()
         while True:

@@ -11,6 +11,7 @@ from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursor_merge import CursorMerger
 from replayhub.site.discards import Discarder
 from replayhub.site.mirror import CatalogMirror
+from replayhub.site.unchecked_publications import UncheckedPublications
 from replayhub.transport.messages.recovery import GetRemovalSync
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
@@ -28,7 +29,13 @@ def is_registered(node: Node) -> bool:
 
 class SiteRecovery:
     def __init__(
-        self, node: Node, merger: CursorMerger, mirror: CatalogMirror, discarder: Discarder, tokens: AgentTokens
+        self,
+        node: Node,
+        merger: CursorMerger,
+        mirror: CatalogMirror,
+        discarder: Discarder,
+        tokens: AgentTokens,
+        unchecked_publications: UncheckedPublications,
     ) -> None:
         self._node = node
         self._catalog = node.catalog
@@ -37,6 +44,7 @@ class SiteRecovery:
         self._mirror = mirror
         self._discarder = discarder
         self._tokens = tokens
+        self._unchecked_publications = unchecked_publications
         self._exchange_counts: dict[HubLink, int] = {}
         node.rollback_check.hub_checks.append(self._check_report)
 
@@ -108,6 +116,7 @@ class SiteRecovery:
             [item for report in valid for item in report.discards],
             [item for report in void for item in report.discards],
         )
+        await self._unchecked_publications.block_revoked(key for item in reports for key in item.revoked_token_hashes)
         await self._tokens.revoke_hashes([item for report in valid for item in report.revoked_token_hashes])
         await self._tokens.revoke_untrusted_hashes([item for report in void for item in report.revoked_token_hashes])
 

@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
+from msgspec.structs import asdict
+
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
 from replayhub.catalog.settings import SiteRegistration
@@ -31,6 +33,7 @@ from replayhub.transport.messages.agent import (
     GetDiskGeneration,
     GetInitialCheckpoint,
     OpenAgent,
+    OpenedCheckpoint,
     Pull,
     RejectSegment,
     SessionRequest,
@@ -79,7 +82,7 @@ class Sessions:
     async def handle_get_generation(self, _principal: Principal, _request: GetDiskGeneration) -> int:
         return self._node.disk.generation
 
-    async def handle_open(self, _principal: Principal, request: OpenAgent) -> Checkpoint:
+    async def handle_open(self, _principal: Principal, request: OpenAgent) -> OpenedCheckpoint:
         if request.disk_generation not in {None, self._node.disk.generation}:
             raise UnavailableError(f"{self._node.name} was rebuilt after disk_generation was read. Read it again.")
         async with self._cursors.locks.hold(request.agent):
@@ -89,7 +92,7 @@ class Sessions:
                 self._node.check_not_recovering()
                 with self._reserve_name(request.agent):
                     await self._cursors.save([cursor])
-            return self._export_committed(cursor)
+            return OpenedCheckpoint(**asdict(self._export_committed(cursor)), disk=self._node.disk.get_version())
 
     def _is_provisional(self, cursor: Cursor) -> bool:
         """Return whether a recovery may yet replace the cursor from which the session started."""

@@ -32,6 +32,7 @@ from replayhub.site.reader_requests import ReaderRequests
 from replayhub.site.recovery import SiteRecovery, is_registered
 from replayhub.site.reupload import Reuploader
 from replayhub.site.sessions import Sessions
+from replayhub.site.unchecked_publications import UncheckedPublications
 from replayhub.site.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
@@ -81,8 +82,14 @@ class Site(Node):
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.reporter = reporter.Reporter(self, self.cursors, repeats, self.agent_tokens, self.get_status)
         self.discarder = discards.Discarder(self, self.outbox, self.egress, self.reporter)
+        self.unchecked_publications = UncheckedPublications(self, self.outbox, self.discarder)
         self.recovery = SiteRecovery(
-            self, CursorMerger(self.catalog, self.cursors, repeats), self.mirror, self.discarder, self.agent_tokens
+            self,
+            CursorMerger(self.catalog, self.cursors, repeats),
+            self.mirror,
+            self.discarder,
+            self.agent_tokens,
+            self.unchecked_publications,
         )
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
         self.read_pool = AdmissionPool(
@@ -133,6 +140,8 @@ class Site(Node):
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
         if not isinstance(request, Ping | status.GetStatus):
             await self.rollback_check.wait_for_first_attempt()
+        if isinstance(request, agent.SessionRequest):  # R14: the agent may have seen commits that no hub has.
+            await self.disk.check_witness(request.witnessed_disk, f"agent {request.agent}")
         return await super().handle_request(principal, request)
 
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
@@ -145,6 +154,7 @@ class Site(Node):
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
+            repeat_forever(self.unchecked_publications.delete_checked),
             repeat_forever(self.discarder.reconcile_outbox, discards.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox_monitor.check_files, outbox_monitor.FILE_CHECK_INTERVAL_SECONDS),
             repeat_forever(
@@ -207,7 +217,7 @@ class Site(Node):
             self.publish_pool.admit(upload.agent),
             contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
         ):
-            return await self.outbox.enqueue(upload, chunks)
+            return await self.unchecked_publications.enqueue_segment(principal.token_hash, upload, chunks)
 
     @contextlib.asynccontextmanager
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
@@ -231,7 +241,7 @@ class Site(Node):
 
     async def _handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
         try:
-            self.agent_tokens.check_write_access()
+            self.agent_tokens.check_discard_access()
         except UnavailableError:  # The token may have been replaced, so it may stop an upload but delete nothing.
             await self.discarder.block_segments(request.ids)
             raise

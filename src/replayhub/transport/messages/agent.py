@@ -7,6 +7,7 @@ import msgspec
 from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import Count, Empty, Names, R, Reason, Request, SegmentIds, WaitSeconds
 from replayhub.transport.messages.status import SegmentEntry
+from replayhub.transport.messages.sync import DiskVersion
 
 MAX_PULL_BATCH_SIZE = 512
 MAX_START_COUNT = 10_000
@@ -16,7 +17,11 @@ PullOrder = Literal["oldest", "newest"]
 PublicationStatus = Literal["queued", "saved", "pruned", "unknown"]
 
 
-class SessionRequest(Request[R], Generic[R]):
+class _WitnessRequest(Request[R], Generic[R], kw_only=True):
+    witnessed_disk: DiskVersion | None = None  # The latest `disk` of a response. It reveals a rollback of the site.
+
+
+class SessionRequest(_WitnessRequest[R], Generic[R]):
     """A request of the one process that may use an agent name. `session` is a random string that it chose.
 
     Raises AgentFencedError if another session has opened the name. Raises NotFoundError if the site lost the session
@@ -37,6 +42,10 @@ class Checkpoint(msgspec.Struct):
     cursor: str
 
 
+class OpenedCheckpoint(Checkpoint):
+    disk: DiskVersion | None = None  # Contains the session.
+
+
 class GetDiskGeneration(Request[int]):
     """Asks for the number that changes whenever the site is rebuilt, and so forgets which sessions it has fenced."""
 
@@ -48,7 +57,7 @@ class GetInitialCheckpoint(Request[Checkpoint]):
     start: Start = "all"
 
 
-class OpenAgent(SessionRequest[Checkpoint]):
+class OpenAgent(SessionRequest[OpenedCheckpoint]):
     """Fences any other session, and returns the committed cursor. What is handed but not committed comes again."""
 
     start: Start = "all"
@@ -73,6 +82,7 @@ class PullBatch(msgspec.Struct):
     next_batch_number: int
     lost_count: int = 0  # Unseen segments that the pull has left out, because no hub has a copy.
     has_progress: bool = False  # During the wait, the site received bytes of a segment that the pull needs.
+    disk: DiskVersion | None = None  # Contains the hand-over.
 
 
 class Pull(SessionRequest[PullBatch]):

@@ -139,6 +139,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     is_counting_copies: bool = False  # `under_replicated_count` and `lost_count` may still be too low.
     storage_faults: list[str] = []  # Sentences on what keeps the hub from checking or repairing replicas.
     supports_change_versions: bool = False  # Earlier releases ignore `version` and `is_provisional` in a request.
+    unreported_seconds: dict[str, float] = {}  # For how long each joined site has had no valid report. Operators only.
     unanswered_hubs: list[str] = []  # It lists nothing until these have answered its rollback check (R11).
 
     def estimate_seconds_until_full(self) -> float | None:

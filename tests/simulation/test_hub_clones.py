@@ -1,4 +1,4 @@
-"""A copy of a node that runs at another address changes nothing that the network has acknowledged."""
+"""A copy of a node that runs beside its original is detected."""
 
 import contextlib
 
@@ -20,7 +20,6 @@ def run_clone(world, machine):
         clone.crash()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CO3: a hub's clone counts as the second hub of a prune")
 def test_prune_that_was_confirmed_beside_a_hub_clone_outlasts_a_disk_loss(world):
     first_hub, *other_hubs = world.hubs
     segment_ids, confirmed_ids = world.add_segments(1), set()
@@ -37,3 +36,17 @@ def test_prune_that_was_confirmed_beside_a_hub_clone_outlasts_a_disk_loss(world)
         hub.start()
     world.advance_time(30)
     assert not confirmed_ids & list_segment_ids(first_hub)
+
+
+@pytest.mark.parametrize("world", [2], indirect=True)
+def test_site_detects_a_clone_with_which_it_shares_no_hub(world):
+    site, (first_hub, second_hub) = world.site, world.hubs
+    site.take_backup()
+    site.crash()
+    world.network.refused_pairs.add((site.name, first_hub.name))
+    with run_clone(world, site):
+        pass
+    world.network.refused_pairs = {(site.name, second_hub.name)}
+    site.start()
+    world.advance_time(15)
+    assert site.node.disk.recovery_count > 0

@@ -1,0 +1,25 @@
+"""The checks and metrics name a site that sends no report."""
+
+from types import SimpleNamespace
+
+from replayhub.client.health import collect_status
+from replayhub.monitoring.status_metrics import generate_samples
+from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, GetStatus
+
+
+def test_status_names_a_site_that_cannot_finish_its_recovery(world, monkeypatch):
+    site, hub_node = world.site, world.hubs[0].node
+    world.reissue_site_token()
+    world.network.refused_pairs.update((site.name, hub.name) for hub in world.hubs[1:])
+    site.replace_disk()
+    site.start()
+    world.advance_time(MAX_REPORT_AGE_SECONDS + 60)
+    statuses = {hub.name: world.call_node(hub, GetStatus()) for hub in world.hubs}
+    client = SimpleNamespace(
+        fetch_statuses=lambda: (statuses, {}), site_status=None, settings=hub_node.catalog.settings
+    )
+    monkeypatch.setattr("replayhub.client.health.time", SimpleNamespace(time=hub_node.environment.get_wall_time))
+    assert site.name in " ".join(collect_status(client).problems)
+    samples = generate_samples(statuses[hub_node.name], hub_node.environment.get_wall_time())
+    [age_seconds] = [sample.value for sample in samples if sample.name == "report_age_seconds"]
+    assert age_seconds > MAX_REPORT_AGE_SECONDS
