@@ -355,3 +355,29 @@ def test_full_network_keeps_saving_if_a_hub_stopped_before_another_first_started
         assert len(world.oracle.saved_ids) == 14
 
     run_simulation(0, run_scenario, ScriptedWorld, hub_count=3, storage_cap=10_000)
+
+
+def test_first_caps_of_copied_hubs_become_the_limit(hub_options):
+    async def run_scenario(world):
+        for hub in world.hubs:
+            hub.crash()
+            hub.disk.is_stale = True
+            await restart_hubs([hub], hub_options, SMALL_CAP)
+        assert get_limit(world.hubs[0]) == 9_000
+
+    hub_options.update({f"hub-{index}": {"storage_cap": None, "allow_shrink": False} for index in range(2)})
+    run_script(run_scenario, hub_count=2)
+
+
+def test_recovering_hub_does_not_check_its_cap_against_its_outdated_catalog(hub_options):
+    async def run_scenario(world):
+        await world.save_segments(SEGMENT_COUNT)
+        hub = world.hubs[1]
+        world.partition_machines([hub])
+        hub.crash()
+        hub.disk.is_stale = True
+        await restart_hubs([hub], hub_options, SMALL_CAP)
+        assert hub.node.disk.is_recovering
+        await hub.node.retention.check_configured_cap()
+
+    run_script(run_scenario, hub_count=2)

@@ -120,7 +120,8 @@ class CapPublisher:
 
     def check_configured_cap(self) -> None:
         """Raise ConflictError if the configured cap would prune at once, and the operator has not allowed that."""
-        if not self._cap.allow_shrink:
+        # A recovering catalog has outdated caps and segments. R10: `compute_prune_limit` still requires consent.
+        if not self._cap.allow_shrink and not self._node.disk.is_recovering:
             capacity.check_no_shrink(self._catalog, self._cap.name, self._cap.cap_bytes)
 
     async def publish_own_cap(self) -> None:
@@ -136,12 +137,17 @@ class CapPublisher:
             return
         names = _list_legacy_hubs(self._node)
         if not names:
-            cap = msgspec.structs.replace(self._cap, is_restored=self._node.disk.generation != self._intact_generation)
+            cap = msgspec.structs.replace(self._cap, is_restored=self._may_be_outdated())
             changes = [*_plan_limit_protection(self._node, cap.name), cap]
             await self._author.publish_settings(changes, self._cap.name, "storage_cap in hub.toml")
         elif names != self._awaited_names:
             logger.info("storage_cap is published once these hubs run a release after 0.1.0: %s.", ", ".join(names))
         self._awaited_names = names
+
+    def _may_be_outdated(self) -> bool:
+        """Return whether the configured cap may predate the published one. A hub's first cap reverts no other."""
+        has_recovered = self._node.disk.generation != self._intact_generation
+        return has_recovered and self._settings.get(StorageCap, self._cap.name) is not None
 
     async def update_limit(self) -> None:
         """Record a limit that has risen or has consent, or adopt a harmless one. Only the first ready hub does so."""
