@@ -255,3 +255,23 @@ async def test_scrub_of_a_slow_disk_answers_in_time_and_reads_each_replica_once(
 async def test_scrub_of_a_busy_hub_overlaps_its_waits_for_threads():
     scrub = scrub_slow_disk([1_000_000] * 100, thread_wait_seconds=1.0, damaged_indexes={0, 8, 9, 99})
     assert await asyncio.wait_for(scrub, 60) == (list(range(100)), [0, 8, 9, 99])  # The disk alone needs 35 s.
+
+
+def test_prune_deletes_an_unreadable_file_whose_replica_was_abandoned(monkeypatch):
+    async def run_scenario(world):
+        (segment_id,) = await world.save_segments(1)
+        await asyncio.sleep(30)
+        hub = next(hub for hub in world.hubs if segment_id in hub.disk.durable.names)
+        with monkeypatch.context() as patch:
+            for name in ("open_file", "open_uncached", "sync_names"):
+                patch.setattr(hub.node.durable_files.volume, name, raise_disk_error)
+            await hub.process.start_task(hub.node.replicas.verify_replica(segment_id))
+            await world.wait_until(lambda: hub.node.replicas.index.get_state(segment_id) is None)
+            # A holder's next request would create another row, and hide the deleted one.
+            monkeypatch.setattr(hub.node.replicas.index, "insert_missing", AsyncMock())
+            await asyncio.sleep(30)
+        await world.prune_segments(hub, [segment_id])
+        await asyncio.sleep(10)
+        assert segment_id not in hub.disk.durable.names
+
+    run_script(run_scenario, hub_count=3)

@@ -10,6 +10,7 @@ from replayhub.catalog.settings import HubMember
 from replayhub.catalog.view import CatalogDamagedError
 from replayhub.concurrency import KeyedLock, gather_all, get_time
 from replayhub.errors import InvalidRequestError, ReplayHubError, StorageFullError, UnavailableError
+from replayhub.hub.abandoned_files import AbandonedFiles
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES, DownloadDestination
@@ -39,7 +40,8 @@ class ReplicaStore:
         self._last_requested_bytes = 1
         self._last_request_time = 0.0
         self._eviction_marks: dict[str, int] = {}  # Nonces by segment ID. In memory only, so a restart voids them.
-        node.catalog.prune_listeners.append(self.index.mark_pruned)
+        self._abandoned_files = AbandonedFiles(node.database)
+        node.catalog.prune_listeners.extend([self._abandoned_files.restore_pruned_rows, self.index.mark_pruned])
 
     @property
     def is_active(self) -> bool:
@@ -286,7 +288,8 @@ class ReplicaStore:
             except (DiskError, StorageFullError) as error:
                 # R5: this may be the last good copy. It stops counting, but stays until a verified file replaces it.
                 logger.warning("The replica of %s is unreadable, and will be fetched again. %s", segment_id, error)
-            if self.index.get_state(segment_id) != ReplicaState.MISSING:  # Otherwise it keeps its back-off.
+            # A missing replica keeps its back-off, and a pruned one stays queued for deletion.
+            if self.index.get_state(segment_id) == ReplicaState.HELD:
                 await self.index.set_state([segment_id], ReplicaState.MISSING)
             return None
 
@@ -319,8 +322,8 @@ class ReplicaStore:
     async def abandon_missing(self, segment_ids: list[str]) -> None:
         """Stop trying to obtain replicas. Only rows are deleted, and none that has a good file by now."""
         async with self._locks.hold(*segment_ids):
-            replicas = self.index.get_replicas(segment_ids)
-            await self.index.delete_rows(replica.id for replica in replicas if replica.state == ReplicaState.MISSING)
+            file_ids = [segment_id for segment_id in segment_ids if not self._files.is_absent(segment_id)]
+            await self._abandoned_files.delete_missing_rows(segment_ids, file_ids)
 
     async def exclude_pruned(self, replicas: list[Replica]) -> list[Replica]:
         """Return the `replicas` that are not pruned, and queue the deletion of the others."""
