@@ -43,3 +43,13 @@ def test_interrupted_addition_stays_within_max_bytes():
     for _ in range(200):
         run_with_interrupt(add_segments, generator.uniform(0.0001, 0.001))
         assert buffer.byte_count <= buffer.max_bytes
+
+
+def test_own_arrays_are_newer_than_saved_segments_that_are_pulled_after_them(history):
+    (agent, segments), buffer = history, ReplayBuffer(2000)
+    buffer.add_arrays("own", segments[0].task, agent.site, segments[0].arrays)
+    for segment in segments:
+        buffer.load_state_dict(buffer.state_dict())
+        buffer.add_segment(segment)
+    assert "own" in buffer
+    assert [index for index, segment in enumerate(segments) if segment.id in buffer] == [5]

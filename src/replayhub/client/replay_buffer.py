@@ -3,6 +3,7 @@
 import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from time import time as get_wall_time
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -79,7 +80,7 @@ class ReplayBuffer:
         ReplayBuffer.__init__(self, state["max_bytes"], state["balance"])  # Release 0.1.0 pickled `state`.
         for stratum in state["_strata"].values():
             for segment_id, entry in stratum.entries.items():
-                self._add_entry(segment_id, entry.task, entry.site, nest_columns(entry.columns.items()), None)
+                self._add_entry(segment_id, entry.task, entry.site, nest_columns(entry.columns.items()), 0.0)
 
     def __contains__(self, segment_id: str) -> bool:
         with self._lock:
@@ -123,8 +124,11 @@ class ReplayBuffer:
                 raise InvalidSegmentError(f"Cannot add segment {segment_id} ({task=}, {site=}). {error}") from None
             outer_key, inner_key, *_ = [*({"task": task, "site": site}[name] for name in self.balance), "", ""]
             stratum = self._strata.setdefault((outer_key, inner_key), RowQueue())
+            if time is None:
+                # The wall time also makes it newer than segments that are saved already, but are pulled after it.
+                time = max(stratum.get_latest_time(), get_wall_time() if self.balance else 0.0)
             try:
-                stratum.insert_entry(Entry(segment_id, task, site, rows, time or stratum.get_latest_time()))
+                stratum.insert_entry(Entry(segment_id, task, site, rows, time))
                 self._evict_excess_rows()
             except BaseException:  # A signal handler can raise one between the insertion and the last eviction.
                 self._evict_excess_rows()
@@ -178,7 +182,7 @@ class ReplayBuffer:
             parsed_state = msgspec.convert(state, _State)
             for segment_id, task, site, data in parsed_state.segments:
                 arrays = nest_columns(safetensors.numpy.load(data).items())
-                loaded._add_entry(segment_id, task, site, arrays, parsed_state.times.get(segment_id))
+                loaded._add_entry(segment_id, task, site, arrays, parsed_state.times.get(segment_id, 0.0))
         except (msgspec.ValidationError, safetensors.SafetensorError) as error:
             raise InvalidCheckpointError(f"state is not the result of ReplayBuffer.state_dict(): {error}.") from error
         with self._lock:
