@@ -98,3 +98,22 @@ def test_import_that_an_earlier_release_recorded_is_not_exported():
     buffer.replayhub_imported_steps = {0: bytes([1, 2]) + bytes(12)}  # Observations, action and reward.
     with pytest.raises(InvalidRequestError, match="imported"):
         export_transitions(buffer, 1)
+
+
+def test_binary_observation_outside_its_space_is_refused():
+    buffer = ReplayBuffer(10, spaces.MultiBinary(1), spaces.Discrete(2), device="cpu")
+    with pytest.raises(InvalidSegmentError, match="'observation' has the value 7"):
+        import_transitions(buffer, create_transitions(0, 1) | {"observation": [[7]], "next_observation": [[1]]})
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64])
+@pytest.mark.parametrize("scaled_action", [-1, 1])
+def test_action_is_imported_at_its_bound_and_refused_beyond_it(dtype, scaled_action):
+    space = spaces.Box(-0.3, 0.1, (1,), dtype)
+    source, target = (ReplayBuffer(10, space, space, device="cpu") for _ in range(2))
+    source.add(np.zeros((1, 1)), np.zeros((1, 1)), np.full((1, 1), scaled_action), np.ones(1), np.zeros(1), [{}])
+    columns = export_transitions(source, 1)
+    import_transitions(target, columns)
+    with pytest.raises(InvalidSegmentError, match="'action' has the value"):
+        import_transitions(target, columns | {"action": columns["action"] * 1.01})
+    assert target.actions[: target.size()].ravel() == pytest.approx([scaled_action])

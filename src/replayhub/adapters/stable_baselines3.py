@@ -214,12 +214,22 @@ def _convert_columns(buffer: ReplayBuffer, columns: Mapping[str, NDArray[Any]]) 
                 f"Column {name!r} is {column.dtype}{column.shape}; the buffer needs {dtype}{expected_shape}."
             )
         if name == "action" and isinstance(space, spaces.Box):
+            _check_action_bounds(column, space, dtype)
             column = 2.0 * (column.astype(np.float64) - space.low) / (space.high - space.low) - 1.0
         if isinstance(space, spaces.Discrete | spaces.MultiDiscrete):
             stop = space.start + (space.n if isinstance(space, spaces.Discrete) else space.nvec)
             _check_values(name, column, (space.start <= column) & (column < stop), space)
+        if isinstance(space, spaces.MultiBinary):
+            _check_values(name, column, np.isin(column, (0, 1)), space)
         converted[name] = _cast_column(name, column, np.dtype(bool) if name in {"terminated", "truncated"} else dtype)
     return converted
+
+
+def _check_action_bounds(column: NDArray[Any], space: spaces.Box, dtype: np.dtype[Any]) -> None:
+    """Refuse an action that exceeds `space` by more than the rounding error of its scaling in `dtype`."""
+    low, high = space.low.astype(np.float64), space.high.astype(np.float64)
+    tolerance = 4 * float(np.finfo(dtype).eps) * np.maximum(abs(low), abs(high))
+    _check_values("action", column, ~((column < low - tolerance) | (column > high + tolerance)), space)
 
 
 def _cast_column(name: str, column: NDArray[Any], dtype: np.dtype[Any]) -> NDArray[Any]:
