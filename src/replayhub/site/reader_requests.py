@@ -1,6 +1,6 @@
 """Answers readers, which move no cursor."""
 
-from replayhub.errors import NotFoundError
+from replayhub.errors import NotFoundError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.segment.header import MAX_HEADER_BYTES, decode_header
 from replayhub.site.cursors import CursorStore
@@ -9,7 +9,7 @@ from replayhub.site.lost_segments import LostSegments
 from replayhub.site.needs import AgentNeeds
 from replayhub.site.outbox import Outbox
 from replayhub.site.sampling import SegmentSampler
-from replayhub.transport.messages.agent import Delivery
+from replayhub.transport.messages.agent import Delivery, GetReceipts
 from replayhub.transport.messages.reader import FindExcluded, LocateSegment, SampleSegments
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.transport.service import Principal
@@ -40,23 +40,30 @@ class ReaderRequests:
         cursor = self._cursors.by_agent.get(agent_name) if agent_name else None
         return set(cursor.rejections) if cursor else set()
 
-    async def handle_locate(self, _principal: Principal, request: LocateSegment) -> Delivery:
+    async def handle_locate(self, principal: Principal, request: LocateSegment) -> Delivery:
         add = self._node.catalog.get_add(request.id)
-        entry = SegmentEntry.from_add(add) if add else await self._describe_unlisted(request.id)
+        entry = SegmentEntry.from_add(add) if add else await self._describe_unlisted(principal, request.id)
         if request.agent:
             self._needs.record_read(request.agent, request.id)
         delivery = create_delivery(self._node.cache, entry)
         delivery.downloaded_bytes = self._node.fetcher.get_progress().get(request.id, 0)
         return delivery
 
-    async def _describe_unlisted(self, segment_id: str) -> SegmentEntry:
+    async def _describe_unlisted(self, principal: Principal, segment_id: str) -> SegmentEntry:
         """Describe a segment of this site whose add has not arrived yet."""
         publication = self._outbox.find_first_publication(segment_id)
         if publication is None:
             raise NotFoundError(f"{self._node.name} does not list segment {segment_id}.")
-        async with self._node.open_segment_file(segment_id, may_fetch=False) as source:
-            chunks = source.read_chunks(0, min(source.size, 2 * MAX_HEADER_BYTES))
-            prefix = b"".join([chunk async for chunk in chunks])
+        try:
+            async with self._node.open_segment_file(segment_id, may_fetch=False) as source:
+                chunks = source.read_chunks(0, min(source.size, 2 * MAX_HEADER_BYTES))
+                prefix = b"".join([chunk async for chunk in chunks])
+        except NotFoundError:
+            # The cache may evict a saved segment before its add arrives, and even before its receipt changes.
+            [status] = await self._outbox.handle_get_receipts(principal, GetReceipts([segment_id]))
+            if status in {"queued", "saved"}:
+                raise UnavailableError(f"{self._node.name} does not list segment {segment_id} yet.") from None
+            raise
         self._node.catalog.check_not_pruned(segment_id)
         header = decode_header(prefix)
         return SegmentEntry(segment_id, header.task, header.size, header.row_count, self._node.name, *publication)
