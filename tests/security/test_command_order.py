@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from replayhub.catalog.settings import Credential, SchemaPolicy, Settings
 from replayhub.cli import site
 from replayhub.client.network import NetworkClient
+from replayhub.client.ordered_changes import reserve_version
 from replayhub.deployment.reissue import reissue_operator_kit
 from replayhub.errors import UnavailableError
 from replayhub.transport.kit import load_kit
@@ -132,3 +133,14 @@ def test_kit_reissue_confirms_its_token(start_network):
     settings = Settings(create_channel(network.hubs[0], load_kit(network.admin_kit).token).call(ListSettings()))
     assert not settings.get(Credential, "admin").succession.is_provisional
     assert "operator reissue request" in network.run_admin_cli("audit").stdout
+
+
+@pytest.mark.parametrize("content", [b"", b"\0\0", b"\xff", b"9" * 30])
+def test_damaged_version_file_is_rewritten(tmp_path, monkeypatch, content):
+    arguments = Settings(), tmp_path / "admin.toml", (SchemaPolicy, "policy")
+    reserve_version(*arguments)
+    [path] = tmp_path.glob("admin.toml.versions/*")
+    path.write_bytes(content)
+    version = reserve_version(*arguments)
+    monkeypatch.setattr("time.time", lambda: 1.0)
+    assert version < reserve_version(*arguments) < 2**62

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from replayhub.catalog.settings import CapConsent, HubMember
 from replayhub.errors import NotFoundError
 from replayhub.hub.prune_quorum import PruneQuorum
 from tests.harness.caps import add_hub, get_limit, remove_dead_hub
@@ -66,3 +67,19 @@ def test_hubs_of_the_previous_release_and_an_upgraded_majority_prune_the_excess_
         assert 0 < len(world.oracle.pruned_ids) <= 7
 
     run_script(run_scenario, hub_count=5, storage_cap=20_000)
+
+
+def test_limit_stays_after_the_previous_release_adopts_a_dead_removal():
+    async def run_scenario(world):
+        hub, dead_hub = world.hubs[0], world.hubs[3]
+        await world.wait_until(lambda: get_limit(hub) == 135_000)
+        world.destroy_machine(dead_hub)
+        released_records = [
+            HubMember(name="hub-3", url="https://hub-3", state="removed", successors=("hub-0", "hub-1", "hub-2")),
+            CapConsent(name="hub-3", cap_bytes=0),
+        ]
+        await hub.process.start_task(hub.node.author.publish_settings(released_records, "operator", ""))
+        await asyncio.sleep(30)
+        assert get_limit(hub) == 135_000
+
+    run_script(run_scenario, hub_count=4, storage_cap=100_000)

@@ -13,7 +13,7 @@ from replayhub.config_files import write_private_file
 from replayhub.errors import UnavailableError
 from replayhub.store.disk import sync_path
 from replayhub.transport.messages.admin import ListSettings
-from replayhub.transport.messages.base import R, Request
+from replayhub.transport.messages.base import Count, R, Request
 
 logger = logging.getLogger(__name__)
 
@@ -30,14 +30,23 @@ def reserve_version(settings: Settings, kit_path: Path, key: SettingKey) -> int:
     directory = Path(f"{kit_path.resolve()}.versions")
     path = directory / f"{setting_type.__name__}.{name}"
     try:
-        if path.exists():
-            version = max(version, int(path.read_text()) + 1)
+        version = max(version, _read_version(path) + 1)
         directory.mkdir(mode=0o700, exist_ok=True)
         sync_path(directory.parent)
         write_private_file(path, str(version))
-    except (OSError, ValueError) as error:
+    except OSError as error:
         logger.warning("Cannot update %s, so the order of changes depends on this host's clock: %s", path, error)
     return version
+
+
+def _read_version(path: Path) -> int:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=Count)
+    except (FileNotFoundError, NotADirectoryError):
+        return 0
+    except (OSError, msgspec.DecodeError) as error:
+        logger.warning("Cannot read %s, so the order of this change depends on this host's clock: %s", path, error)
+        return 0
 
 
 def send_ordered_change(

@@ -43,6 +43,7 @@ from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
+from replayhub.store.quarantine import restore_quarantined_files
 from replayhub.transport.application import Application
 from replayhub.transport.server import Endpoint
 
@@ -223,6 +224,7 @@ class _NodeProcess:
         self._ownership.check_volumes()
         data.reserve.delete_file()  # A start on a full disk needs its space. The running node allocates it again.
         durable_volume = DiskVolume(data.path / "segments", is_durable=True)
+        restore_quarantined_files(durable_volume)
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         migrate_catalog(data.database_path)

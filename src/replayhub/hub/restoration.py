@@ -35,6 +35,11 @@ class Restorer:
         self._moves = moves
         self._acquisition_count = 0
         self._acquisition_ended = Signal()
+        node.cache.may_be_last_copy = self._lacks_known_replica
+
+    def _lacks_known_replica(self, segment_id: str) -> bool:
+        rows = self._index.get_replicas([segment_id])
+        return any(row.state == ReplicaState.MISSING and row.partner in (NO_PARTNER, UNAVAILABLE, LOST) for row in rows)
 
     async def acquire_missing_replicas(self) -> None:
         due = await self._index.wait_for_due(ReplicaState.MISSING, SURVEY_BATCH_SIZE)

@@ -186,7 +186,12 @@ class Node(abc.ABC):
         With `may_relay` too, read it during that download. R7: the reader must verify the hash itself.
         """
         self.catalog.check_not_pruned(segment_id)
-        file = self.durable_files.volume.open_file(segment_id)
+        try:
+            file = self.durable_files.volume.open_file(segment_id)
+        except DiskError:
+            if segment_id not in self.cache:
+                raise
+            file = None
         if file is None:
             with self.cache.pin(segment_id):
                 if may_relay and (incoming := await self.fetcher.join_download(segment_id)):

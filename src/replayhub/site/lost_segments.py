@@ -23,6 +23,7 @@ class LostSegments:
         self.removal_count = 0  # It rises whenever an ID may have ceased to be lost.
         self._links = links
         self._lists: dict[HubLink, dict[str, bool]] = {}  # For each unavailable ID, whether it is lost.
+        self._outage_lost_ids: dict[HubLink, set[str]] = {}  # The last known lost IDs of each unreachable hub.
 
     def __contains__(self, segment_id: str) -> bool:
         return any(segments.get(segment_id) for segments in self._lists.values())
@@ -30,6 +31,10 @@ class LostSegments:
     def is_unavailable(self, segment_id: str) -> bool:
         """Return whether a segment is lost, or may have a copy only on a hub that does not answer."""
         return any(segment_id in segments for segments in self._lists.values())
+
+    def may_lack_replicas(self, segment_id: str) -> bool:
+        """Like `is_unavailable`, but a reported loss also counts while its hub is unreachable."""
+        return self.is_unavailable(segment_id) or any(segment_id in ids for ids in self._outage_lost_ids.values())
 
     def list_unavailable(self) -> list[str]:
         """Return the unavailable IDs, once for each hub that reports them."""
@@ -46,6 +51,7 @@ class LostSegments:
                 await asyncio.sleep(MIN_REFRESH_SECONDS)
         finally:
             self._lists.pop(link, None)
+            self._outage_lost_ids.pop(link, None)
             self.removal_count += 1
 
     def _find_source(self, link: HubLink) -> tuple[HubLink, tuple[int, int]] | None:
@@ -71,6 +77,10 @@ class LostSegments:
             self._lists.setdefault(link, {}).update(page)
             self.changed.notify()
         self._lists[link] = segments
+        if self._find_source(link):
+            self._outage_lost_ids.pop(link, None)
+        elif lost_ids:
+            self._outage_lost_ids.setdefault(link, set()).update(lost_ids)
         self.removal_count += not all(map(segments.get, lost_ids))
 
     async def _fetch_page(self, link: HubLink, after_id: str | None) -> dict[str, bool]:
@@ -94,6 +104,7 @@ class LostSegments:
         id_count = len(self._lists[link])
         await asyncio.sleep(id_count / UNAVAILABLE_IDS_PER_SECOND)
         timeout_seconds = MAX_REFRESH_SECONDS + (id_count / UNCHANGED_IDS_PER_SECOND if is_stable else 0)
+        has_ids = id_count or any(counts) or link in self._outage_lost_ids
         await self._links.changed.wait_until(
-            lambda: self._get_counts(link) != counts, timeout_seconds if id_count or any(counts) else None
+            lambda: self._get_counts(link) != counts, timeout_seconds if has_ids else None
         )

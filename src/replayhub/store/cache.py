@@ -1,7 +1,7 @@
 """A bounded cache of segment files.
 
-A cached file never counts as a copy, so it needs no fsync and may be deleted at any time. In return it is trusted only
-while this process has verified it recently and its size and change time are unchanged. That does not
+A cached file never counts as a copy, so it needs no fsync, and only a known last copy is exempt from eviction. A file
+is trusted only while this process has verified it recently and its size and change time are unchanged. That does not
 cover a block that changes on the disk, so every reader hashes the bytes that it gets (R7).
 """
 
@@ -40,6 +40,7 @@ class SegmentCache:
         self.files = files
         self.get_capacity_bytes = get_capacity_bytes
         self.find_readers: Callable[[str], set[str]] = lambda _segment_id: set()  # Who has yet to read an entry.
+        self.may_be_last_copy: Callable[[str], bool] = lambda _segment_id: False
         self.used_bytes = 0
         self.shares_disk = True  # An eviction frees space for replicas or the outbox.
         self._volume = files.volume
@@ -191,12 +192,24 @@ class SegmentCache:
 
     def _generate_eviction_candidates(self) -> Iterator[tuple[str, set[str]]]:
         """Yield the least recently used entries with their readers, up to the first that has none."""
-        unpinned = (segment_id for segment_id in self._entries if segment_id not in self._pin_counts)
-        for segment_id in list(itertools.islice(unpinned, EVICTION_CANDIDATE_COUNT)):
+        for segment_id in self._list_evictable_ids():
             yield segment_id, (readers := self.find_readers(segment_id))
             if not readers:
                 return
             self._entries.move_to_end(segment_id)  # Otherwise, unread entries would hide all later ones.
+
+    def _list_evictable_ids(self) -> list[str]:
+        """R5: a segment without a known replica cannot be downloaded again, so it stays even above the capacity."""
+        evictable_ids: list[str] = []
+        exempt_ids: list[str] = []
+        for segment_id in self._entries:
+            if len(evictable_ids) == EVICTION_CANDIDATE_COUNT:
+                break
+            if segment_id not in self._pin_counts:
+                (exempt_ids if self.may_be_last_copy(segment_id) else evictable_ids).append(segment_id)
+        for segment_id in exempt_ids:
+            self._entries.move_to_end(segment_id)  # The next eviction need not examine it again.
+        return evictable_ids
 
     def _insert_entry(self, segment_id: str, *, is_verified: bool) -> None:
         try:

@@ -1,0 +1,12 @@
+# DO3: A site evicts the last copy of a lost segment
+
+- **Found by:** a model tester, on real processes. A model wrote the fix.
+- **Symptom:** both replicas were lost, and the hubs refused the site's repair upload for a while. Later publications
+  evicted the cached file.
+- **Cause:** eviction treated every cached file as replaceable. A hub's cache had the same fault.
+- **Fix:** a site exempts the segments that a hub lists as unavailable, and keeps exempting lost ones while that hub is
+  unreachable. A hub exempts those of its missing replicas that no other hub is known to hold. A node can still evict a
+  copy before it learns of the loss, and a restarted site must learn of it again.
+- **Test:** `tests/simulation/test_last_cached_copy.py`.
+- **Cost:** until the hubs store them or they are pruned, these files leave less space for downloads, and on a full disk
+  for publications.
