@@ -28,7 +28,12 @@ def test_recall_in_a_partition_prunes_what_it_finds_and_names_the_other_hubs(sta
     network.hubs[3].kill()
     network.heal_links()
     wait_for_links(network.hubs[:3], 2)
-    assert "Pruned 1 segment." in network.run_admin_cli(*RECALL).stdout
+    recall = network.run_admin_cli(*RECALL, expected_exit_code=1)
+    assert "Pruned 1 segment." in recall.stdout
+    assert "unlisted uploads of the selected sites: hub-4." in recall.stderr
+    network.hubs[3].start()
+    wait_until(lambda: network.hubs[3].get_status().state == "ready")
+    wait_for_links(network.hubs, 3)
     network.run_admin_cli(*CONFIRMATION)
 
 

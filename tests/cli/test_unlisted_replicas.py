@@ -4,7 +4,7 @@ import pytest
 
 from replayhub import ReplayHubError
 from replayhub.client.network import NetworkClient
-from replayhub.client.pruning import check_unlisted_replicas
+from replayhub.client.unlisted_uploads import find_unlisted_uploads
 from replayhub.transport.messages.base import Upload
 from tests.harness import create_segment, wait_until
 
@@ -27,7 +27,7 @@ def test_recall_fails_while_the_hubs_with_unlisted_replicas_do_not_answer(start_
     for hub in network.hubs[:2]:
         hub.kill()
     with pytest.raises(ReplayHubError, match="unlisted uploads"):
-        check_unlisted_replicas(client, ["site-1"])
+        find_unlisted_uploads(client, client.connect_to_hub("hub-3"), ["site-1"]).check_selected([])
 
 
 def test_recall_fails_until_the_unlisted_replicas_of_its_site_are_pruned(start_network):
@@ -42,3 +42,38 @@ def test_recall_fails_until_the_unlisted_replicas_of_its_site_are_pruned(start_n
     network.run_admin_cli("prune", segment.id, "--reason", "recall", "--yes")
     wait_until(lambda: not any(hub.get_status().unlisted_count for hub in network.hubs))
     network.run_admin_cli(*confirmation, "site-1")
+
+
+@pytest.fixture
+def network_with_absent_holder(start_network):
+    """Return a network whose only stopped hub has the only copy of an interrupted upload of site-1."""
+    network, segment = start_network(3, 1), create_segment()
+    holder, *peers = network.hubs
+    for hub in peers:
+        hub.kill()
+    upload = Upload(segment.id, segment.size, "writer", "site-1", is_replica=True)
+    network.create_site_channel(peers[0], holder).put_segment(upload, segment.buffers)
+    holder.kill()
+    for hub in peers:
+        hub.start()
+    wait_until(lambda: all(hub.get_status().state == "ready" for hub in peers))
+    return network
+
+
+def test_recall_fails_while_the_only_holder_of_an_unlisted_upload_is_down(network_with_absent_holder):
+    network = network_with_absent_holder
+    result = network.run_admin_cli("prune", "--site=site-1", "--dry-run", expected_exit_code=None)
+    assert result.returncode == 1
+    # On a busy host, a running hub that answers late also causes status 1.
+    assert [hub for hub in network.hubs if hub.name in result.stderr] == network.hubs[:1]
+
+
+def test_recall_prunes_or_names_an_interrupted_upload_that_no_schema_refuses(start_network):
+    network, segment = start_network(2, 1), create_segment()
+    upload = Upload(segment.id, segment.size, "writer", "site-1", is_replica=True)
+    network.create_site_channel(*network.hubs).put_segment(upload, segment.buffers)
+    client = NetworkClient.from_admin_kit(network.admin_kit, 30)
+
+    uploads = find_unlisted_uploads(client, client.connect_to_hub("hub-1"), ["site-1"])
+
+    assert uploads.segment_ids.union(network.hubs[0].list_segment_ids()) == {segment.id}

@@ -43,19 +43,3 @@ def test_hubs_that_are_split_evenly_on_a_setting_converge(world):
     world.publish_setting(world.hubs[0], SchemaPolicy(name="disputed", is_required=False))
     world.run_coroutine(alter_record(world, world.hubs[1], Kind.SETTING, b"disputed", is_required=True))
     assert world.run_coroutine(count_unresolved_records(world)) == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OT12: the audit reads SQLite's page cache")
-def test_audit_detects_a_damaged_page_that_the_hub_has_cached(world):
-    hub = world.hubs[0]
-    world.add_segments(1)
-    world.site.crash()  # A commit of its report would invalidate the hub's page cache.
-    hub.crash()  # Closing the database moves the records from the write-ahead log to the file.
-    hub.start()
-    world.advance_time(30)
-    world.run_coroutine(world.audit_catalog(hub))
-    with (world.directory / f"{hub.name}.db").open("r+b") as file:
-        file.seek(file.read().index(b"\xa5liver") + 1)
-        file.write(b"X")
-    with contextlib.suppress(UnavailableError):  # A hub that detects the damage restarts.
-        assert world.run_coroutine(world.count_audit_faults(hub)) or hub.disk_loss_count

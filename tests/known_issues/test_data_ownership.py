@@ -15,13 +15,14 @@ from replayhub.transport.tokens import hash_token
 from tests.harness import wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K18: foreign files without a database pass")
-def test_site_refuses_a_foreign_outbox_without_a_database(start_network, tmp_path):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K18: files of a damaged database pass")
+def test_site_refuses_a_foreign_outbox_with_a_damaged_database(start_network, tmp_path):
     shutil.unpack_archive(Path(__file__).parents[1] / "formats/version-1.zip", tmp_path)
     [site] = start_network(2, 1).sites
     site.wipe_data()
     shutil.copytree(tmp_path / "site-1/segments", site.data_path / "segments")
-    site.start("--rebuild")
+    (site.data_path / "catalog.db").write_bytes(b"damaged" * 1000)
+    site.start()
     wait_until(lambda: not site.is_running or not site.get_status().is_catching_up)
     if site.is_running:
         pytest.fail(f"{site.name} is ready with the outbox of another network.")

@@ -111,3 +111,34 @@ def test_segment_of_a_site_that_was_suspended_meanwhile_needs_the_flag(abandoned
     assert (result["imported_count"], list(result["errors"])) == (0, [segment_id])
     arguments = "hub", "import", hub.directory, "--allow-site", network.sites[0].name
     assert "Imported 1 segment." in network.run_admin_cli(*arguments).stdout
+
+
+def test_unlisted_file_is_not_imported_without_the_disks_catalog(abandoned):
+    network, hub, segment_id = abandoned
+    hub.damage_database()
+
+    result = import_directory(network, hub, expected_exit_code=1)
+
+    assert (result["imported_count"], list(result["errors"])) == (0, [str(hub.data_path / "catalog.db"), segment_id])
+
+
+@pytest.mark.parametrize("listed_count", [0, 1])
+def test_segment_that_a_prune_by_selectors_missed_needs_the_flag(abandoned, listed_count):
+    network, hub, segment_id = abandoned
+    site = network.sites[0]
+    for _ in range(listed_count):
+        upload_segment(network.create_site_channel(site, network.hubs[0]), create_segment())
+    network.run_admin_cli("prune", "--site", site.name, "--reason", "recall", "--expect-count", listed_count)
+
+    result = import_directory(network, hub, "--yes", expected_exit_code=1)
+
+    assert (result["imported_count"], list(result["errors"])) == (0, [segment_id])
+    assert import_directory(network, hub, "--allow-site", site.name)["imported_count"] == 1
+
+
+def test_dry_run_and_prune_with_other_selectors_omit_nothing(abandoned):
+    network, hub, _ = abandoned
+    network.run_admin_cli("prune", "--site", network.sites[0].name, "--reason", "recall", "--dry-run")
+    network.run_admin_cli("prune", "--older-than", "30d", "--reason", "expired")
+
+    assert import_directory(network, hub)["imported_count"] == 1

@@ -13,8 +13,8 @@ from tests.harness.node import flip_bit
 from tests.network.test_full_disk import fill_disk, rebuild_on_small_disk  # noqa: F401
 
 
-def import_directory(network, hub, expected_exit_code=0):
-    arguments = "hub", "import", hub.directory, "--json"
+def import_directory(network, hub, *options, expected_exit_code=0):
+    arguments = "hub", "import", hub.directory, "--json", *options
     return json.loads(network.run_admin_cli(*arguments, expected_exit_code=expected_exit_code).stdout)
 
 
@@ -52,13 +52,13 @@ def test_last_copies_need_their_own_flag_and_can_be_imported_except_pruned_ones(
     for hub in removed:
         network.run_admin_cli("hub", "remove", hub.name, "--dead", "--yes", "--abandon-last-copies")
 
-    first = import_directory(network, removed[0], expected_exit_code=1)
+    first = import_directory(network, removed[0], "--yes", expected_exit_code=1)
     assert (first["imported_count"], first["pruned_count"], list(first["errors"])) == (1, 2, [damaged.id])
     second = import_directory(network, removed[1])
     assert (second["imported_count"], second["present_count"], second["pruned_count"]) == (1, 1, 2)
     removed[1].damage_database()
     errors = import_directory(network, removed[1], expected_exit_code=1)["errors"]
-    assert list(errors) == [str(removed[1].data_path / "catalog.db"), pruned_there.id]
+    assert list(errors) == [str(removed[1].data_path / "catalog.db")]
     network.wait_until_listed([intact.id, damaged.id])
     network.wait_until_settled([intact.id, damaged.id])
     (entry,) = survivors[0].channel.call(LookUpSegments([intact.id])).live
@@ -116,13 +116,15 @@ def test_import_names_listed_segments_whose_prune_was_abandoned(start_network):
     assert import_directory(network, removed_hub)["errors"] == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="OT4: the operator must repeat an abandoned prune.")
 def test_import_applies_an_abandoned_prune(start_network):
     network, removed_hub, pruned_id = abandon_prune(start_network)
 
-    import_directory(network, removed_hub, expected_exit_code=None)
+    assert import_directory(network, removed_hub, "--yes")["applied_prune_count"] == 1
 
-    assert pruned_id not in network.hubs[0].list_segment_ids()
+    [listed_id] = network.hubs[0].list_segment_ids()
+    assert listed_id != pruned_id
+    assert "recalled" in network.run_admin_cli("audit").stdout
+    assert import_directory(network, removed_hub)["applied_prune_count"] == 0
 
 
 def test_removal_that_does_not_fit_is_refused_and_a_stop_is_reported(start_network, rebuild_on_small_disk):  # noqa: F811

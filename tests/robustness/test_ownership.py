@@ -94,3 +94,20 @@ def test_refusal_of_a_carried_outbox_without_an_owner_names_a_remedy_that_keeps_
     network.heal_links()
     site.start()
     receipt.wait()
+
+
+@pytest.mark.parametrize("name", ["hub-1", "site-1"])
+def test_segments_without_an_owner_or_a_database_need_confirmation(start_network, tmp_path, name):
+    shutil.unpack_archive(UNOWNED_ARCHIVE_PATH, tmp_path)
+    node = start_network(2, 1).nodes[name]
+    owner_path = node.data_path / "segments" / "owner"
+    owner = owner_path.read_text().strip()
+    node.wipe_data()
+    shutil.copytree(tmp_path / name / "segments", owner_path.parent)
+
+    for _ in range(2):  # The first attempt leaves an empty database.
+        refusal = run_cli(node.role, "serve", node.config_path, "--rebuild", expected_exit_code=1)
+        assert f"write {owner!r}" in refusal.stderr
+
+    owner_path.write_text(owner)
+    node.restart()

@@ -17,7 +17,7 @@ import apsw
 import msgspec
 
 from replayhub.catalog.integrity import enable_table_checksums, maintain_table_checksum, read_file_epoch
-from replayhub.catalog.page_checksums import PAGE_BYTES, matches_file_checksum, open_connection
+from replayhub.catalog.page_checksums import PAGE_BYTES, matches_file_checksum, open_connection, verify_pages_on_disk
 from replayhub.concurrency import BlockingRunner, Signal, TimedRunner, defer_cancellation
 from replayhub.errors import ConfigurationError, ReplayHubError, StorageFullError, UnavailableError
 
@@ -111,6 +111,8 @@ class Database(Reader):
         self._damage: str | None = None
         self._is_stopped = False
         self._wal_page_count = 0
+        self._is_checkpoint_requested = False
+        self._checkpoint_lock = asyncio.Lock()  # Only a checkpoint writes to the database file.
         with translate_damage_errors(), contextlib.ExitStack() as on_failure:
             self._file_epoch = read_file_epoch(path)
             self._writer = on_failure.enter_context(contextlib.closing(open_connection(path)))
@@ -188,6 +190,27 @@ class Database(Reader):
         """Wait until every write that has been submitted is durable or has failed."""
         await self.write(lambda _transaction: None)
 
+    async def force_checkpoint(self) -> None:
+        """Copy all earlier commits from the WAL to the database file, which verifies their pages."""
+
+        def request_checkpoint(_transaction: Transaction) -> int:
+            self._is_checkpoint_requested = True
+            return self._file_epoch
+
+        previous_epoch = await self.write(request_checkpoint)
+        await self.wait_for_writes()
+        if self._file_epoch == previous_epoch:
+            raise UnavailableError("The catalog's checkpoint failed: its disk is full, or another program reads it.")
+
+    async def verify_pages(self, first_index: int, limit: int) -> bool:
+        """Call `verify_pages_on_disk`, after `force_checkpoint`. A damaged page stops the node, which then recovers."""
+        path = self._connection.filename
+        try:
+            async with self._checkpoint_lock:
+                return await self.runner(lambda: verify_pages_on_disk(path, first_index, limit))
+        except _DAMAGE_ERRORS as error:
+            self.report_damage(str(error))
+
     async def run(self) -> NoReturn:
         """Commit submitted writes. An I/O error ends the node: after a failed fsync the file's state is unknown."""
         batch: list[_Write] = []
@@ -199,8 +222,10 @@ class Database(Reader):
                 batch, self._queue = self._queue, []
                 try:
                     await self._commit_batch(batch)
-                    if self._wal_page_count >= CHECKPOINT_PAGE_COUNT:
-                        await self.runner(self._write_checkpoint)
+                    if self._wal_page_count >= CHECKPOINT_PAGE_COUNT or self._is_checkpoint_requested:
+                        self._is_checkpoint_requested = False
+                        async with self._checkpoint_lock:
+                            await self.runner(self._write_checkpoint)
                 except apsw.FullError:
                     if self._writer.in_transaction:
                         self._writer.execute("ROLLBACK")

@@ -44,6 +44,11 @@ class _Checksums:
     database_pages: bytearray = field(default_factory=bytearray)  # CHECKSUM_BYTES for each page.
     wal_pages: dict[int, int] = field(default_factory=dict)  # By offset.
     matched_file_checksum: bool = True
+    open_files: list[io.FileIO] = field(default_factory=list)
+
+    def matches_database_page(self, page: bytes, offset: int) -> bool:
+        expected = self.database_pages[_get_checksum_slice(offset)]
+        return expected == page[-CHECKSUM_BYTES:] == _compute_page_checksum(page, offset)
 
     def compute_file_checksum(self) -> bytes:
         return zlib.crc32(self.database_pages[CHECKSUM_BYTES:]).to_bytes(CHECKSUM_BYTES)
@@ -62,6 +67,29 @@ def open_connection(path: Path, flags: int = apsw.SQLITE_OPEN_READWRITE | apsw.S
 def matches_file_checksum(connection: apsw.Connection) -> bool:
     """Return whether the database file, when it was opened, held exactly the pages of one completed checkpoint."""
     return _checksums_by_path[connection.filename].matched_file_checksum
+
+
+def verify_pages_on_disk(database_path: str, first_index: int, limit: int) -> bool:
+    """Verify up to `limit` pages of an open database file, bypassing all caches. Return whether more pages follow.
+
+    Call it after a complete checkpoint, which replaces any torn page, and not during one.
+    """
+    checksums = _checksums_by_path[database_path]
+    file = checksums.open_files[0]  # Closing another descriptor of the file would release SQLite's POSIX locks.
+    page_count = len(checksums.database_pages) // CHECKSUM_BYTES
+    offsets = range(0, page_count * PAGE_BYTES, PAGE_BYTES)[first_index : first_index + limit]
+    if offsets:
+        os.posix_fadvise(file.fileno(), offsets.start, len(offsets) * PAGE_BYTES, os.POSIX_FADV_DONTNEED)
+    for offset in offsets:
+        page = read_with_retries(file, PAGE_BYTES, offset)
+        is_hole = not any(checksums.database_pages[_get_checksum_slice(offset)]) and not any(page)
+        if not (is_hole or checksums.matches_database_page(page, offset)):
+            _raise_damage(file, offset)
+    return first_index + limit < page_count
+
+
+def _raise_damage(file: io.FileIO, offset: int) -> NoReturn:
+    raise apsw.CorruptError(f"the page at offset {offset} of {file.name} fails its checksum")
 
 
 def read_with_retries(file: io.FileIO, amount: int, offset: int) -> bytes:
@@ -102,12 +130,10 @@ class _File(apsw.VFSFile):
         self._file = io.FileIO(path, "r" if flags[0] & apsw.SQLITE_OPEN_READONLY else "r+")
         self._is_name_synced = False
         self._checksums = _checksums_by_path[path] = _checksums_by_path.get(path) or self._load_checksums()
+        self._checksums.open_files.append(self._file)
 
     def _load_checksums(self) -> _Checksums:
         return _Checksums()
-
-    def _raise_damage(self, offset: int) -> NoReturn:
-        raise apsw.CorruptError(f"the page at offset {offset} of {self._file.name} fails its checksum")
 
     def _read_bytes(self, amount: int, offset: int) -> bytes:
         return read_with_retries(self._file, amount, offset)
@@ -134,6 +160,7 @@ class _File(apsw.VFSFile):
         return apsw.SQLITE_IOCAP_POWERSAFE_OVERWRITE  # The default without SUBPAGE_READ, so pages are read whole.
 
     def xClose(self) -> None:
+        self._checksums.open_files = [file for file in self._checksums.open_files if file is not self._file]
         self._checksums = _Checksums()  # A traceback may keep this object, but must not keep the shared checksums.
         with contextlib.closing(self._file):
             super().xClose()
@@ -152,10 +179,8 @@ class _DatabaseFile(_File):
         data = self._read_bytes(amount, offset)
         # SQLite takes only hints from the bare header, and then reads the whole first page. After a power loss that
         # page may be torn here and intact in the WAL.
-        if offset + amount > DATABASE_HEADER_BYTES:
-            expected = self._checksums.database_pages[_get_checksum_slice(offset)]
-            if not expected == data[-CHECKSUM_BYTES:] == _compute_page_checksum(data, offset):
-                self._raise_damage(offset)
+        if offset + amount > DATABASE_HEADER_BYTES and not self._checksums.matches_database_page(data, offset):
+            _raise_damage(self._file, offset)
         return data
 
     def xWrite(self, data: Any, offset: int) -> None:
@@ -185,9 +210,9 @@ class _WalFile(_File):
         if len(data) == FRAME_BYTES:  # SQLite uses a frame of an earlier process only if its own checksum matches.
             checksum = zlib.crc32(data[FRAME_HEADER_BYTES:])
             if checksums.setdefault(offset + FRAME_HEADER_BYTES, checksum) != checksum:
-                self._raise_damage(offset + FRAME_HEADER_BYTES)
+                _raise_damage(self._file, offset + FRAME_HEADER_BYTES)
         elif _is_wal_page(offset) and checksums.get(offset) != zlib.crc32(data):
-            self._raise_damage(offset)
+            _raise_damage(self._file, offset)
         return data
 
     def xWrite(self, data: Any, offset: int) -> None:

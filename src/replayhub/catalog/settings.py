@@ -167,8 +167,19 @@ class SchemaPolicy(Setting, frozen=True, kw_only=True):
     is_required: bool  # Segments of a task without a schema are refused.
 
 
+class PruneSelectors(Setting, frozen=True, kw_only=True):
+    """The selectors of a prune that may have missed segments of removed hubs. `name` is their hash."""
+
+    tasks: list[str] | None
+    sites: list[str] | None
+    agents: list[str] | None
+    since: float | None
+    until: float | None
+
+
 AnySetting = (
     RenewedToken
+    | PruneSelectors
     | SiteAccess
     | TaskSchema
     | SchemaPolicy

@@ -1,5 +1,6 @@
 """`replayhub hub`. Each command imports the operator's client itself, so that `hub serve` starts without it."""
 
+import contextlib
 import shlex
 from pathlib import Path
 
@@ -140,29 +141,48 @@ def cancel_drain(name: str, kit_path: Path, reason: str, as_json: bool) -> None:
     "allowed_sites",
     type=options.create_name_type("site"),
     multiple=True,
-    help="Import this site's unlisted segments although it is or was suspended or revoked. Repeatable.",
+    help="Import this site's unlisted segments although they may have been recalled. Repeatable.",
 )
+@options.yes_option
 @options.create_timeout_option("60s", "each request")
 @options.json_option
 def import_segments(
-    directory: Path, kit_path: Path, allowed_sites: tuple[str, ...], timeout_seconds: float, as_json: bool
+    *,
+    directory: Path,
+    kit_path: Path,
+    allowed_sites: tuple[str, ...],
+    is_confirmed: bool,
+    timeout_seconds: float,
+    as_json: bool,
 ) -> None:
     """Bring back segments from a removed hub's directory.
 
-    Uploads the saved segments that no running hub holds, except pruned ones. Changes nothing in DIRECTORY, and is safe
-    to run again. Exits with 1 if one could not be imported, or if the network lists one that DIRECTORY has pruned.
+    Applies the prunes that only DIRECTORY has, after a preview, and uploads the saved segments that no running hub
+    holds. Changes nothing in DIRECTORY, and is safe to run again. Exits with 1 if a segment or prune remains.
     """
+    from replayhub.cli.prune import format_preview
     from replayhub.client.network import NetworkClient
+    from replayhub.client.pruning import PrunePreview
     from replayhub.deployment import disk_import
     from replayhub.deployment.config import NodeDirectory
 
+    def confirm_prunes(preview: PrunePreview) -> bool:
+        click.echo(format_preview(preview, f"that only {click.format_filename(directory)} has pruned"), err=True)
+        with contextlib.suppress(click.Abort):  # The end of standard input counts as no.
+            return is_confirmed or click.confirm("Prune them in the network? This cannot be undone.", err=True)
+        return False
+
     client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
     with Progress() as progress:
-        result = disk_import.import_segments(client, NodeDirectory(directory), progress.show_message, allowed_sites)
+        result = disk_import.import_segments(
+            client, NodeDirectory(directory), progress.show_message, allowed_sites, confirm_prunes
+        )
     summary = (
         f"Imported {format_count(result.imported_count, 'segment')}. Skipped {result.present_count:,} that a hub "
         f"holds, {result.pruned_count:,} pruned and {result.unsaved_count:,} that no catalog lists."
     )
+    if result.applied_prune_count:
+        summary += f" Pruned {format_count(result.applied_prune_count, 'segment')}."
     failures = [f"Cannot import {segment_id}: {error}" for segment_id, error in result.errors.items()]
     print_result(result, "\n".join([summary, *failures]), as_json=as_json)
     if failures:

@@ -18,13 +18,13 @@ from replayhub.client.pruning import (
     PrunePreview,
     SegmentIdSet,
     catch_up_catalog,
-    check_unlisted_replicas,
     wait_for_propagation,
 )
 from replayhub.client.selectors import check_names, iterate_hub_names
+from replayhub.client.unlisted_uploads import find_unlisted_uploads
 from replayhub.errors import ConflictError, NotFoundError, UnavailableError
 from replayhub.names import validate_segment_id
-from replayhub.transport.messages.admin import Propagation
+from replayhub.transport.messages.admin import Propagation, RecordPruneSelectors
 from replayhub.transport.messages.status import SegmentFilter
 from replayhub.units import format_count, format_size, parse_duration
 
@@ -92,18 +92,20 @@ def command(
     hub = client.select_ready_hub(hub_name)
     segment_filter = msgspec.structs.replace(segment_filter, until=compute_prune_cutoff(client, until, min_age_seconds))
     check_names(tasks, agents, iterate_hub_names(hub))
-    plan, incompleteness = PrunePlan(hub, progress.show_message), None
+    plan, incompleteness, unlisted_uploads = PrunePlan(hub, progress.show_message), None, None
     uncertain_ids: list[str] = []
     with progress:
         if explicit_ids is not None and segment_filter == SegmentFilter():
             plan.select_ids(explicit_ids)
         else:
+            if sites and not min_age_seconds:  # An unlisted upload has no age yet. A later run selects it.
+                unlisted_uploads = find_unlisted_uploads(client, hub, sites)
             incompleteness = catch_up_catalog(hub)
             plan.select_matches(segment_filter, explicit_ids)
             if since is not None or until is not None:  # A later run of --older-than alone selects them.
                 uncertain_ids = plan.list_uncertain_ids(segment_filter, explicit_ids)
     count = plan.preview.count
-    click.echo(_format_preview(plan.preview, hub.name), err=as_json)
+    click.echo(format_preview(plan.preview, f"at {hub.name}"), err=as_json)
     if expect_count not in (None, count):
         raise ConflictError(f"--expect-count is {expect_count}, but the count is {count}. Nothing was pruned.")
     may_be_empty = dry_run or expect_count is not None or cutoff_time is not None  # --older-than is run periodically.
@@ -119,6 +121,8 @@ def command(
             plan.prune_segments(reason)
         propagation = wait_for_propagation(client, hub.name)
         summary = f"Pruned {format_count(count, 'segment')}. {_format_propagation(propagation)}"
+    if reason and not dry_run and segment_filter != SegmentFilter() and not incompleteness:
+        hub.send_change(RecordPruneSelectors(segment_filter, reason))
     result = (
         {"hub": hub.name, "dry_run": dry_run} | msgspec.to_builtins(plan.preview) | msgspec.to_builtins(propagation)
     )
@@ -130,8 +134,8 @@ def command(
             "The clocks disagreed when these segments were saved, so they may be in the time range, but were not "
             f"selected. Check them, and prune them by ID: {' '.join(uncertain_ids)}"
         )
-    if sites:
-        check_unlisted_replicas(client, sites)
+    if unlisted_uploads:
+        unlisted_uploads.check_selected(plan)
 
 
 def _read_ids(arguments: Iterable[str], lines: Iterable[str]) -> Iterator[str]:
@@ -143,14 +147,14 @@ def _format_counts(counts: Mapping[str, int]) -> str:
     return ", ".join(f"{name} ({count:,})" for name, count in sorted(counts.items()))
 
 
-def _format_preview(preview: PrunePreview, hub_name: str) -> str:
+def format_preview(preview: PrunePreview, title_suffix: str) -> str:
     details = {
         "Tasks": _format_counts(preview.tasks),
         "Sites": _format_counts(preview.sites),
         "Not listed, and refused if they arrive": preview.unlisted_count,
         "Already pruned": preview.already_pruned_count,
     }
-    title = f"Selected {format_count(preview.count, 'segment')} ({format_size(preview.bytes)}) at {hub_name}."
+    title = f"Selected {format_count(preview.count, 'segment')} ({format_size(preview.bytes)}) {title_suffix}."
     return "\n".join([title, *(f"  {label}: {value}" for label, value in details.items() if value)])
 
 

@@ -13,7 +13,7 @@ from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient
-from replayhub.errors import ConflictError, NotFoundError, UnavailableError
+from replayhub.errors import NotFoundError, UnavailableError
 from replayhub.transport.messages.admin import (
     CatchUpCatalog,
     GetPrunePropagation,
@@ -74,6 +74,9 @@ class PrunePlan:
         self._show_progress = show_progress
         self._segment_ids = SegmentIdSet()
 
+    def __contains__(self, segment_id: object) -> bool:
+        return isinstance(segment_id, str) and segment_id in self._segment_ids
+
     def select_ids(self, segment_ids: SegmentIdSet) -> None:
         """Select `segment_ids`, whether or not the hub lists them."""
         self._segment_ids = segment_ids
@@ -126,21 +129,6 @@ def catch_up_catalog(hub: HubConnection) -> str | None:
     if names:
         return f"these hubs are down, not ready or cut off from {hub.name}: {', '.join(names)}. Reconnect them"
     return None
-
-
-def check_unlisted_replicas(client: NetworkClient, site_names: Iterable[str]) -> None:
-    """Raise ConflictError if hubs keep interrupted uploads of these sites, which a later schema could list."""
-    hubs, errors = client.fetch_statuses()
-    if len(errors) > 1:  # Such a replica is on two hubs.
-        raise UnavailableError(
-            f"{', '.join(errors)} did not answer, and may keep unlisted uploads. Repeat the command."
-        )
-    groups = [hub.unlisted_ids for hub in hubs.values()]
-    if segment_ids := {item for name in site_names for group in groups for item in group.get(name, ())}:
-        raise ConflictError(
-            "Hubs also keep unlisted uploads of the selected sites, which no selector matches and a change of the "
-            f"schemas would list. To recall them, prune these IDs: {' '.join(sorted(segment_ids))}"
-        )
 
 
 def wait_for_propagation(client: NetworkClient, hub_name: str) -> Propagation:

@@ -1,5 +1,6 @@
 """Audits the catalogs and replicas of a running network."""
 
+import contextlib
 import math
 import time
 from collections.abc import Callable, Mapping
@@ -10,8 +11,8 @@ from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient, describe_state, is_serving
-from replayhub.errors import UnavailableError
-from replayhub.transport.messages.admin import AuditCatalog, CountCopies, ScrubReplicas
+from replayhub.errors import NotFoundError, UnavailableError
+from replayhub.transport.messages.admin import AuditCatalog, CountCopies, ScrubCatalog, ScrubReplicas
 from replayhub.transport.messages.status import HubStatus
 from replayhub.units import format_count
 
@@ -40,7 +41,10 @@ class Verification(msgspec.Struct):
 
 
 def run_check(
-    hub: HubConnection, request: AuditCatalog | ScrubReplicas | CountCopies, noun: str, show_progress: ShowProgress
+    hub: HubConnection,
+    request: AuditCatalog | ScrubCatalog | ScrubReplicas | CountCopies,
+    noun: str,
+    show_progress: ShowProgress,
 ) -> CheckTotals:
     """Follow all pages of `request`. `noun` names what it checks, in progress messages."""
     totals = CheckTotals()
@@ -55,7 +59,10 @@ def run_check(
 
 def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verification:
     def audit_hub(name: str) -> HubAudit:
-        """Run both checks concurrently: the audit mostly waits for peers, and the scrub for the disk."""
+        with contextlib.suppress(NotFoundError):  # A hub of an earlier release lacks this request.
+            if run_check(client.connect_to_hub(name), ScrubCatalog(), "record", show_progress).fault_count:
+                raise UnavailableError("A page of its catalog is damaged. Verify again after its recovery.")
+        # Both checks run concurrently: the audit mostly waits for peers, and the scrub for the disk.
         requests: dict[str, AuditCatalog | ScrubReplicas] = {"record": AuditCatalog(), "replica": ScrubReplicas()}
         totals, errors = run_for_each(
             requests, lambda noun: run_check(client.connect_to_hub(name), requests[noun], noun, show_progress), math.inf

@@ -1,4 +1,4 @@
-"""Returns to the network the segments whose only copy is on the disk of a removed hub."""
+"""Returns to the network the segments and prunes whose only copy is on the disk of a removed hub."""
 
 import contextlib
 import shutil
@@ -9,11 +9,11 @@ from pathlib import Path
 import msgspec
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
-from replayhub.catalog.settings import HubMember, Settings, SiteAccess
+from replayhub.catalog.records import Add, Kind, Prune, decode_prune
+from replayhub.catalog.settings import HubMember, PruneSelectors, Settings, SiteAccess
 from replayhub.catalog.view import CatalogView, Lookup, select_publications
-from replayhub.client.listing import iterate_pages
 from replayhub.client.network import NetworkClient
-from replayhub.client.pruning import SegmentIdSet
+from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, catch_up_catalog
 from replayhub.concurrency import run_in_thread
 from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import NodeDirectory
@@ -21,9 +21,9 @@ from replayhub.errors import ConfigurationError, InvalidRequestError, SegmentPru
 from replayhub.names import REPAIR_AGENT, is_segment_id
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.volume import SHARDS
-from replayhub.transport.messages.admin import LookUpSegments, VerifyCopies
-from replayhub.transport.messages.base import Upload
-from replayhub.transport.messages.status import ListSegments
+from replayhub.transport.messages.admin import ListPruneSelectors, LookUpSegments, PruneSegments, VerifyCopies
+from replayhub.transport.messages.base import Upload, normalize_reason
+from replayhub.transport.messages.status import SegmentFilter
 
 
 class ImportResult(msgspec.Struct):
@@ -31,6 +31,7 @@ class ImportResult(msgspec.Struct):
     present_count: int = 0  # A ready hub has an intact replica.
     pruned_count: int = 0
     unsaved_count: int = 0  # No catalog lists them. Each is also in `errors`.
+    applied_prune_count: int = 0  # IDs that only the disk's catalog had pruned.
     errors: dict[str, str] = {}  # By segment ID, or by the path of an unreadable directory or catalog.
 
 
@@ -39,25 +40,26 @@ def import_segments(
     directory: NodeDirectory,
     show_progress: Callable[[str], None],
     allowed_sites: Collection[str] = (),
+    confirm_prunes: Callable[[PrunePreview], bool] = lambda _preview: False,
 ) -> ImportResult:
-    """Upload the saved, unpruned segments in `directory` that no running hub holds. Nothing in it is changed."""
+    """Apply the prunes in `directory`, and upload its segments that no running hub holds. Nothing in it is changed."""
     identity = directory.load_identity()
     if identity.network_id != client.kit.network_id:
         raise ConfigurationError(f"{directory.path} belongs to another network than the kit.")
     if not client.settings.get(HubMember, identity.name):
         raise ConfigurationError(f"{directory.path} belongs to {identity.name}, which was never a hub.")
     client.check_site_names(allowed_sites)
-    importer = _Importer(client, directory.data_path, show_progress)
+    importer = _Importer(client, directory.data_path, show_progress, allowed_sites)
     with contextlib.ExitStack() as stack:
         with importer.report_catalog_error():
             importer.catalog = stack.enter_context(_open_catalog_copy(directory.data_path))
+        importer.apply_abandoned_prunes(confirm_prunes)
         disk_settings = importer.catalog.settings if importer.catalog else Settings()
         excluded_sites = _find_possibly_recalled_sites(client.settings, disk_settings).difference(allowed_sites)
         file_ids = SegmentIdSet(importer.iterate_file_ids())
         for batch in file_ids.iterate_batches():
             importer.import_batch(batch, excluded_sites)
         importer.report_missing_files(file_ids)
-        importer.report_abandoned_prunes()
     return importer.result
 
 
@@ -68,6 +70,11 @@ def _find_possibly_recalled_sites(network_settings: Settings, disk_settings: Set
         for name, access in network_settings.get_all(SiteAccess).items()
         if access.state != "active" or access != disk_settings.get(SiteAccess, name)
     }
+
+
+def _may_match(selectors: PruneSelectors, add: Add) -> bool:
+    fields = selectors.tasks, selectors.sites, selectors.agents, selectors.since, selectors.until
+    return SegmentFilter(*fields).matches(add) or SegmentFilter(*fields, is_time_uncertain=True).matches(add)
 
 
 @contextlib.contextmanager
@@ -82,13 +89,22 @@ def _open_catalog_copy(data_path: Path) -> Iterator[CatalogView]:
 
 
 class _Importer:
-    def __init__(self, client: NetworkClient, data_path: Path, show_progress: Callable[[str], None]) -> None:
+    def __init__(
+        self,
+        client: NetworkClient,
+        data_path: Path,
+        show_progress: Callable[[str], None],
+        allowed_sites: Collection[str],
+    ) -> None:
         self.result = ImportResult()
         self.catalog: CatalogView | None = None  # The disk's, unless it cannot be opened.
         self._hub = client.select_ready_hub()
         self._path = data_path / "segments"
         self._catalog_path = data_path / "catalog.db"
         self._show_progress = show_progress
+        self._allowed_sites = allowed_sites
+        self._incompleteness = catch_up_catalog(self._hub)
+        self._selectors = [] if self._incompleteness else self._hub.call(ListPruneSelectors())
 
     @contextlib.contextmanager
     def report_catalog_error(self) -> Iterator[None]:
@@ -134,6 +150,8 @@ class _Importer:
                         f"No hub lists it, and its site {min(sites)} is or was suspended or revoked. If its data was "
                         f"recalled, prune this ID. Otherwise pass --allow-site {min(sites)}."
                     )
+                elif error := next(filter(None, map(self._describe_recall, disk.adds[segment_id].values())), None):
+                    result.errors[segment_id] = error
                 else:
                     self._upload_file(Upload(segment_id, add.size, add.agent, add.site))
             else:  # The disk's catalog may be recovering, restored or behind, so absence from it proves nothing.
@@ -142,6 +160,25 @@ class _Importer:
                     "No catalog lists it, but it may have been saved. Keep the file until the import of another "
                     "removed hub or a new publication lists it, or give up on it with 'replayhub prune'."
                 )
+
+    def _describe_recall(self, add: Add) -> str | None:
+        """Return an error message if a prune may have missed `add` only because no member listed it."""
+        if add.site in self._allowed_sites:
+            return None
+        if self._incompleteness:
+            return (
+                f"No hub lists it, and it may have been recalled, because {self._incompleteness}, "
+                f"or pass --allow-site {add.site}."
+            )
+        for selectors in self._selectors:
+            # The disk's clock is trusted only if the disk has synced since the prune.
+            is_on_disk = self.catalog and self.catalog.settings.get(PruneSelectors, selectors.name) == selectors
+            if not (is_on_disk and add.time > selectors.time) and _may_match(selectors, add):
+                return (
+                    f"No hub lists it, and it matches the selectors of the prune {selectors.reason!r}. If that prune "
+                    f"applies to it, prune this ID. Otherwise pass --allow-site {add.site}."
+                )
+        return None
 
     def report_missing_files(self, file_ids: SegmentIdSet) -> None:
         """Name the saved segments that have no file on the disk, and that the network neither lists nor has pruned."""
@@ -162,13 +199,37 @@ class _Importer:
                 adds, position = self.catalog.list_page(position)
                 yield from (add.id for add in adds)
 
-    def report_abandoned_prunes(self) -> None:
-        """Name the listed segments that the disk has pruned. A removed hub is not trusted to delete anything itself."""
+    def apply_abandoned_prunes(self, confirm_prunes: Callable[[PrunePreview], bool]) -> None:
+        """Repeat the disk's prunes that the network lacks, of listed and unlisted IDs, or else name those IDs."""
         self._show_progress("Looking for prunes that the network lacks")
-        for page in iterate_pages(self._hub.call, ListSegments()):
-            if (disk := self._look_up([entry.id for entry in page.segments])) is not None:
-                message = "The disk's catalog has pruned it, but the network lists it. Prune it again by its ID."
-                self.result.errors.update(dict.fromkeys(disk.prunes, message))
+        disk_ids = SegmentIdSet(segment_id for prune in self._iterate_prunes() for segment_id in prune.ids)
+        abandoned_ids = SegmentIdSet(
+            segment_id
+            for batch in disk_ids.iterate_batches()
+            for segment_id in set(batch).difference(self._hub.call(LookUpSegments(batch)).pruned_ids)
+        )
+        plan = PrunePlan(self._hub, self._show_progress)
+        plan.select_ids(abandoned_ids)
+        if not plan.preview.count or not confirm_prunes(plan.preview):
+            message = "The disk's catalog has pruned it, but the network has not. Pass --yes, or prune it by its ID."
+            for batch in abandoned_ids.iterate_batches():
+                self.result.errors.update(dict.fromkeys(batch, message))
+            return
+        for prune in self._iterate_prunes():
+            if segment_ids := [segment_id for segment_id in prune.ids if segment_id in abandoned_ids]:
+                # R2, P5: the record has a valid checksum and was in effect, so two hubs had committed it. Nothing
+                # authenticates a removed hub's disk, so the operator has also confirmed the deletion.
+                self._hub.send_change(PruneSegments(segment_ids, normalize_reason(prune.reason)))
+                self.result.applied_prune_count += len(segment_ids)
+                self._show_progress(f"Pruned {self.result.applied_prune_count:,} segments")
+        self.result.applied_prune_count = plan.preview.count  # Two records can name one ID.
+
+    def _iterate_prunes(self) -> Iterator[Prune]:
+        if catalog := self.catalog:
+            for stream, head in catalog.get_heads(Kind.PRUNE).items():
+                for position in catalog.get_positions(stream, 1, head):
+                    with self.report_catalog_error():
+                        yield from map(decode_prune, filter(None, catalog.read_bodies([position]).values()))
 
     def _find_intact_ids(self, segment_ids: list[str]) -> set[str]:
         results: dict[str, bool] = {}

@@ -57,16 +57,25 @@ class Ownership:
             self.refuse_data("a site" if self._is_hub else "a hub", self._data_path / "catalog.db")
 
     def check_unowned_segments(self, node: Node) -> None:
-        """Refuse a `segments/` without an owner if the database should know some of its files, and knows none."""
+        """Refuse a `segments/` without an owner if the database is new or should know some files, and knows none."""
         path, database = self._data_path / "segments", node.database
         has_replicas = self._is_hub and not node.disk.is_recovering and database.query("SELECT 1 FROM replicas LIMIT 1")
-        if (path / "owner").exists() or not (has_replicas or database.get_value("owner", str) is not None):
+        # Files do not name their network, so without a database only the operator knows their owner. A node that has
+        # quarantined its database recovers by itself.
+        is_database_lost = not (database.commit_count or (self._data_path / "damaged.db").exists())
+        has_owner = database.get_value("owner", str) is not None
+        if (path / "owner").exists() or not (has_replicas or has_owner or is_database_lost):
             return
         shards = filter(None, map(node.durable_files.volume.list_ids, SHARDS))
         if segment_ids := [segment_id for shard in itertools.islice(shards, 16) for segment_id in shard[:16]]:
             lookup = node.catalog.look_up(segment_ids, skip_damaged_adds=True)
             sql = f"SELECT 1 FROM {'replicas' if self._is_hub else 'publications'} WHERE {ID_IN_LIST}"
             if not (lookup.adds or lookup.prunes or database.query(sql, encode_list(segment_ids))):
+                if is_database_lost:
+                    raise ConfigurationError(
+                        f"{path} names no owner and has no database, so its files may be another network's. If they "
+                        f"are this node's, write {self._owner!r} to {path / 'owner'}. Otherwise move them away."
+                    )
                 # A restored database knows none of the node's own later files either, and those may be the only copies.
                 remedy = f"If it is this node's, and newer than a restored database, write {self._owner!r} to 'owner'. "
                 self.refuse_data("a node with another catalog", path, remedy)

@@ -1,5 +1,6 @@
 """Requests that list, prune or audit the catalog."""
 
+from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Dot, Kind
 from replayhub.catalog.vectors import covers
 from replayhub.hub.author import RecordAuthor
@@ -15,12 +16,14 @@ from replayhub.transport.messages.admin import (
     LookUpSegments,
     Propagation,
     PruneSegments,
+    ScrubCatalog,
     SegmentLookup,
 )
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentPage
 from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, RecordsResponse
 from replayhub.transport.service import Principal
 
+SCRUB_PAGE_COUNT = 1024  # Database pages per request. A checkpoint can wait for them.
 BULK_PRUNE_RECORD_SIZE = 128  # An upload's commit can wait behind one record, and each ID rewrites about two pages.
 
 
@@ -30,6 +33,7 @@ class CatalogRequests:
         self._catalog = node.catalog
         self._author = author
         self._sync = sync
+        self._has_checkpoint = False
 
     async def handle_list(self, _principal: Principal, request: ListSegments) -> SegmentPage:
         self._node.check_disk_confirmed()
@@ -64,6 +68,18 @@ class CatalogRequests:
         following = auditor.find_page_after(start, record_count)
         next_page_token = f"{following.stream}:{following.sequence}" if following else None
         return CheckPage(record_count, fault_count, next_page_token, unconfirmed_count=unconfirmed_count)
+
+    async def handle_scrub(self, _principal: Principal, request: ScrubCatalog) -> CheckPage:
+        database = self._catalog.database
+        _, first_index = parse_page_token(request.page_token or "0:0")
+        if not (first_index and self._has_checkpoint):  # A restart between two requests can leave torn pages.
+            await database.force_checkpoint()
+            self._has_checkpoint = True
+        try:
+            has_more_pages = await database.verify_pages(first_index, SCRUB_PAGE_COUNT)
+        except DatabaseDamagedError:
+            return CheckPage(0, 1, None)
+        return CheckPage(0, 0, f"0:{first_index + SCRUB_PAGE_COUNT}" if has_more_pages else None)
 
     async def handle_get_range_hashes(self, _principal: Principal, request: GetRangeHashes) -> list[bytes]:
         return await audit.compute_range_hashes(self._catalog, request)

@@ -28,6 +28,7 @@ from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
 from replayhub.hub.pass_monitor import PassMonitor
 from replayhub.hub.readiness import Readiness
+from replayhub.hub.recall_requests import RecallRequests
 from replayhub.hub.record_ties import TieBreaker
 from replayhub.hub.relay import open_relay
 from replayhub.hub.removal_syncs import RemovalSyncs
@@ -129,6 +130,7 @@ class Hub(Node):
         schemas = SchemaRequests(self.author)
         credentials = self.access = AccessRequests(self, self.author)
         catalog = CatalogRequests(self, self.author, self.sync)
+        recalls = RecallRequests(self.catalog, self.author, self.replicas.index)
         return {
             sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
             sync.Sync: Route(HUBS + SITES, self.sync.handle_sync, needs_readiness=False),
@@ -156,10 +158,14 @@ class Hub(Node):
             admin.LookUpSegments: Route(OPERATORS, catalog.handle_look_up),
             admin.CatchUpCatalog: Route(OPERATORS, catalog.handle_catch_up),
             admin.PruneSegments: Route(OPERATORS, catalog.handle_prune),
+            admin.ListUnlistedReplicas: Route(OPERATORS, recalls.handle_list_unlisted),
+            admin.RecordPruneSelectors: Route(OPERATORS, recalls.handle_record_selectors),
+            admin.ListPruneSelectors: Route(OPERATORS, recalls.handle_list_selectors),
             admin.GetPrunePropagation: Route(OPERATORS, catalog.handle_get_propagation),
             safety.SetSchema: Route(OPERATORS, schemas.handle_set),
             safety.SetSchemaPolicy: Route(OPERATORS, schemas.handle_set_policy),
             admin.AuditCatalog: Route(OPERATORS, catalog.handle_audit),
+            admin.ScrubCatalog: Route(OPERATORS, catalog.handle_scrub),
             admin.ScrubReplicas: Route(OPERATORS, self.scrubber.handle_scrub),
             admin.VerifyCopies: Route(OPERATORS, self.surveyor.handle_verify_copies),
             admin.CountCopies: Route(OPERATORS, self.surveyor.handle_count_copies),

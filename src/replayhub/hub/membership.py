@@ -7,7 +7,15 @@ from collections.abc import Set
 import msgspec
 
 from replayhub.catalog.records import Kind, get_kind
-from replayhub.catalog.settings import AnySetting, CapConsent, Credential, HubMember, RetentionLimit, Setting
+from replayhub.catalog.settings import (
+    AnySetting,
+    CapConsent,
+    Credential,
+    HubMember,
+    PruneSelectors,
+    RetentionLimit,
+    Setting,
+)
 from replayhub.catalog.vectors import covers
 from replayhub.catalog.view import Totals
 from replayhub.concurrency import get_time
@@ -61,8 +69,9 @@ class Membership:
         node.follower.is_sealed = self._is_seal_durable()
 
     async def handle_list_settings(self, _principal: Principal, _request: ListSettings) -> list[AnySetting]:
-        # Only hubs need the limit, and the commands of earlier releases refuse a response with an unknown type.
-        return [item for item in self._settings.list_settings() if not isinstance(item, CapConsent | RetentionLimit)]
+        # The commands of earlier releases refuse a response with an unknown type.
+        omitted_types = CapConsent, RetentionLimit, PruneSelectors
+        return [item for item in self._settings.list_settings() if not isinstance(item, omitted_types)]
 
     async def handle_add_hub(self, principal: Principal, request: AddHub) -> Empty:
         if existing := self._settings.get(Credential, request.name):

@@ -118,6 +118,15 @@ class ReplicaIndex:
         joined_ids: str = self._database.query(sql, shard, shard.ljust(64, "f"))[0][0] or ""
         return joined_ids.lower().split()
 
+    def list_due_ids(self, shard: str, site_names: Iterable[str]) -> list[str]:
+        """Return the IDs in `shard` of the held replicas that one of `site_names` uploaded, and that are unsettled."""
+        sql = (  # `+state` keeps SQLite from scanning `due_replicas` for each shard.
+            "SELECT id FROM replicas WHERE id BETWEEN unhex(?) AND unhex(?) AND +state = ? "
+            "AND due IS NOT NULL AND site IN (SELECT value FROM json_each(?))"
+        )
+        rows = self._database.query(sql, shard, shard.ljust(64, "f"), ReplicaState.HELD, encode_list(site_names))
+        return [digest.hex() for (digest,) in rows]
+
     def list_page(self, after_id: str, limit: int) -> list[Replica]:
         return self._select_rows("id > unhex(?) ORDER BY id LIMIT ?", after_id, limit)
 

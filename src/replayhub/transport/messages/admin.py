@@ -5,10 +5,10 @@ from typing import Annotated
 import msgspec
 
 from replayhub.catalog.records import Dot
-from replayhub.catalog.settings import AnySetting
+from replayhub.catalog.settings import AnySetting, PruneSelectors
 from replayhub.names import Name
-from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, NodeUrl, Reason, Request, SegmentIds
-from replayhub.transport.messages.status import SegmentEntry
+from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, Names, NodeUrl, Reason, Request, SegmentIds
+from replayhub.transport.messages.status import SegmentEntry, SegmentFilter
 
 
 class SegmentLookup(msgspec.Struct):
@@ -29,6 +29,23 @@ class PruneSegments(Request[Dot | None]):
 
     ids: SegmentIds
     reason: Reason
+
+
+class RecordPruneSelectors(Request[Empty]):
+    """Stores `filter` on two hubs for a later import, if a removed hub may list segments that no member does."""
+
+    filter: SegmentFilter
+    reason: Reason
+
+
+class ListPruneSelectors(Request[list[PruneSelectors]]):
+    """Asks for every filter that `RecordPruneSelectors` has stored."""
+
+
+class ListUnlistedReplicas(Request[list[str]]):
+    """Asks for the first MAX_BATCH_ID_COUNT uploads of `sites` that this hub stores, and neither lists nor prunes."""
+
+    sites: Names
 
 
 class Propagation(msgspec.Struct):
@@ -80,6 +97,12 @@ class CheckPage(msgspec.Struct):
 
 class AuditCatalog(Request[CheckPage]):
     """Audits one page of this hub's records. Faults are damaged rows, which are repaired where a peer has them."""
+
+    page_token: str | None = None
+
+
+class ScrubCatalog(Request[CheckPage]):
+    """Reads a part of this hub's `catalog.db` from the disk. After a fault, the hub rebuilds its catalog."""
 
     page_token: str | None = None
 

@@ -1,0 +1,54 @@
+"""`verify` reads a hub's catalog from the disk."""
+
+import contextlib
+
+import pytest
+
+from replayhub.client.network import NetworkClient
+from replayhub.client.verification import verify_network
+from replayhub.errors import UnavailableError
+from replayhub.transport.messages.admin import ScrubCatalog
+from tests.harness import publish_saved, wait_until
+
+
+def damage_database(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(b"X")
+
+
+def test_verify_detects_a_damaged_page_that_the_hub_has_cached(start_network):
+    network = start_network(2, 1)
+    hub, segment_ids = network.hubs[0], publish_saved(network.open_agent("writer"), task="liver")
+    network.wait_until_settled(segment_ids)
+    network.sites[0].stop()  # A commit of its report would invalidate the hub's page cache.
+    hub.stop()  # Closing the database moves the records from the write-ahead log to the file.
+    hub.start()
+    network.wait_until_verified()
+    path = hub.data_path / "catalog.db"
+    damage_database(path, path.read_bytes().index(b"\xa5liver") + 1)
+
+    problems = verify_network(NetworkClient.from_admin_kit(network.admin_kit, 30), print).problems
+
+    assert problems or (hub.data_path / "damaged.db").exists()  # Without a problem, the recovery has already ended.
+    wait_until((hub.data_path / "damaged.db").exists)
+    network.wait_until_verified()
+    assert hub.list_segment_ids() == segment_ids
+
+
+@pytest.mark.parametrize("expected_fault_count", [0, 1])
+def test_scrub_reaches_the_last_page(world, monkeypatch, expected_fault_count):
+    monkeypatch.setattr("replayhub.hub.catalog_requests.SCRUB_PAGE_COUNT", 3)
+    hub = world.hubs[0]
+    world.add_segments(1)
+    page = world.call_node(hub, ScrubCatalog())
+    path = world.directory / f"{hub.name}.db"
+    if expected_fault_count:
+        damage_database(path, path.stat().st_size - 100)
+
+    with contextlib.suppress(UnavailableError):  # A hub that detects the damage restarts.
+        while page.next_page_token:
+            page = world.call_node(hub, ScrubCatalog(page.next_page_token))
+    world.advance_time(30)
+
+    assert hub.disk_loss_count == expected_fault_count
