@@ -1,9 +1,13 @@
-"""A hub with a stalled or read-only volume reports it, and does the work that needs no write there."""
+"""A node with a stalled or read-only volume reports it, and does the work that needs no write there."""
 
 import asyncio
 
 import pytest
 
+from replayhub.client.diagnosis import _check_site
+from replayhub.client.health import _find_site_problems
+from replayhub.transport.messages.status import GetStatus, ReportedSite
+from tests.harness import pull_segments
 from tests.harness.scripted_world import run_script
 from tests.simulation.test_disk_errors import raise_disk_error
 from tests.simulation.test_single_copies import describe_problems, save_uncached_segments
@@ -81,3 +85,21 @@ def test_hub_with_a_read_only_cache_relays_segments_and_fails_the_checks():
         assert not await describe_problems(world, hub)
 
     run_script(run_scenario)
+
+
+def test_site_reports_a_pruned_file_until_it_can_delete_it(world, monkeypatch):
+    def list_problems():
+        status = world.call_node(world.site, GetStatus())
+        errors = [finding.detail for finding in _check_site(status) if finding.level == "error"]
+        return [*_find_site_problems(ReportedSite(status, 0.0), 0.0), *errors]
+
+    (segment_id,), volume = world.add_segments(1), world.site.node.cache.files.volume
+    pull_segments(world.open_agent(), 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(volume, "delete_files", raise_disk_error)
+        world.apply_prune([segment_id])
+        world.advance_time(70)
+        assert [f"cannot delete {segment_id}" in problem for problem in list_problems()] == [True, True]
+
+    world.advance_time(70)
+    assert (volume.get_status(segment_id), list_problems()) == (None, [])

@@ -166,6 +166,8 @@ def _check_site(site: SiteStatus) -> Iterator[Finding]:
         "error" if site.is_link_too_slow else "ok", "bandwidth", site.name, describe_link(site), SLOW_LINK_REMEDY
     )
     yield from (Finding("error", "outbox", *problem) for problem in find_outbox_problems(site))
+    for fault in site.storage_faults:
+        yield Finding("error", "disk", site.name, fault, "Check its disk, and the permissions in its data directory.")
     if site.mirror_error:
         remedy = (
             "Check the named hub's log, or remove unused agents. "

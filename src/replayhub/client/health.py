@@ -168,6 +168,8 @@ def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
     yield from _find_node_problems(site)
     yield from find_disk_problems(site)
     yield from map(str, find_outbox_problems(site))
+    if site.storage_faults:
+        yield f"{site.name} has a storage fault. {' '.join(site.storage_faults)}"
     if site.mirror_error:
         yield f"{site.name} cannot mirror its cursors. {site.mirror_error}"
     if site.held_count:

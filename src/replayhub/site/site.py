@@ -17,6 +17,7 @@ from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
 from replayhub.site import discards, outbox_monitor, prefetch, reporter
+from replayhub.site.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursor_merge import CursorMerger
 from replayhub.site.cursors import Cursor, CursorStore
@@ -290,16 +291,17 @@ class Site(Node):
             oldest_queued_time=min((entry.time for entry in self.outbox.entries.values()), default=None),
             prefetch_backlog_count=len(self.prefetcher.queue),
             mirror_error=self.reporter.get_mirror_error(),
+            storage_faults=self.durable_files.list_faults("data/segments") + self.cache.files.list_faults("data/cache"),
             downloaded_bytes=self.fetcher.downloaded_bytes,
             agents=[self._get_agent_status(cursor) for _, cursor in sorted(self.cursors.by_agent.items())],
         )
 
     def _get_agent_status(self, cursor: Cursor) -> status.AgentStatus:
-        delivered = cursor.delivered.get_scanned()
+        sample_size = max(1, MAX_SAMPLE_SIZE // len(self.cursors.by_agent))
         return status.AgentStatus(
             name=cursor.agent,
-            backlog_count=self.catalog.add_positions.difference_cardinality(delivered),
-            uncommitted_count=delivered.difference_cardinality(cursor.committed.get_scanned()),
+            backlog_count=count_backlog(self.catalog, cursor),
+            uncommitted_count=count_uncommitted(self.catalog, cursor, sample_size),
             last_pull_time=cursor.last_pull_time,
             rejections=cursor.rejections,
         ).limit_reasons(MAX_STATUS_REASON_BYTES // len(self.cursors.by_agent))

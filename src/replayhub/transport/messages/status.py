@@ -89,6 +89,7 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     outbox_capacity_bytes: int | None = None
     download_bytes_per_second: float | None = None  # While downloading. None until that has been measured.
     mirror_error: str | None = None  # Why a reachable hub lacks the site's latest cursors.
+    storage_faults: Annotated[list[str], msgspec.Meta(max_length=16)] = []  # Sentences on failing file operations.
 
     def limit_reasons(self) -> "SiteStatus":
         """Return a copy in which the agents with rejections have equal shares of MAX_REPORTED_REASON_BYTES."""

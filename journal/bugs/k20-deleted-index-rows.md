@@ -1,0 +1,11 @@
+# K20: a site without its index rows accepts a pruned segment (partly open)
+
+- **Found by:** a model reviewer.
+- **Symptom:** after `DELETE FROM id_index`, a site queued a pruned segment. Hubs still refuse it.
+- **Cause:** only the audit compares the index with the records.
+- **Narrowed:** with Python's `sqlite3` on the file of a running, stopped or killed site, the site refuses the segment:
+  the changed pages fail their checksums (`tests/robustness/test_external_catalog_writes.py`).
+- **Open, no fix tried:** a deletion that keeps the checksums valid, by a program that uses replayhub's VFS or, by reading,
+  one that leaves its commit in the write-ahead log of a stopped node. Checking the index of all prunes at each start
+  would cover a stopped node, but delays the start in proportion to the number of pruned IDs.
+- **Test:** `tests/known_issues/test_catalog_damage.py`, expected to fail.
