@@ -9,6 +9,7 @@ import weakref
 import numpy as np
 
 MIN_MAPPED_BYTES = 256 * 1024  # Smaller files are read: that is as fast, and the kernel limits the number of mappings.
+MAX_MAPPED_DISK_FRACTION = 0.25  # Of the free space. A mapping keeps its file's blocks after the cache has evicted it.
 
 _MLOCK_ONFAULT = 1  # A plain `mlock` would copy every page of a private, writable mapping.
 _MADV_POPULATE_READ = 22  # Reports an unreadable block as an error, where a page fault would raise SIGBUS.
@@ -20,12 +21,16 @@ _libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
 _libc.mlock2.argtypes = _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 _mappings: "weakref.WeakValueDictionary[int, ctypes.Array[ctypes.c_ubyte]]" = weakref.WeakValueDictionary()
+_mapped_sizes: dict[int, int] = {}  # By address.
 
 
 def load_resident(file: io.FileIO, size: int) -> memoryview:
-    """Return the bytes of `file`: its locked page cache as far as RLIMIT_MEMLOCK allows, otherwise a private copy."""
+    """Return the bytes of `file`: its locked page cache if RLIMIT_MEMLOCK and disk space allow, or else a copy."""
     if size < MIN_MAPPED_BYTES:
         return memoryview(file.readall())
+    disk = os.fstatvfs(file.fileno())
+    if sum(_mapped_sizes.values()) + size > MAX_MAPPED_DISK_FRACTION * disk.f_bavail * disk.f_frsize:
+        return _copy_file(file, size)
     return _map_locked(file, size) or _copy_file(file, size)
 
 
@@ -38,8 +43,13 @@ def _map_locked(file: io.FileIO, size: int) -> memoryview | None:
     if address == -1:
         return None
     mapping = _mappings[address] = (ctypes.c_ubyte * size).from_address(address)
-    weakref.finalize(mapping, _libc.munmap, address, size).atexit = False
+    _mapped_sizes[address] = size
+    weakref.finalize(mapping, _unmap_file, address).atexit = False
     return memoryview(mapping).cast("B") if _lock_pages(address, size) else None
+
+
+def _unmap_file(address: int) -> None:
+    _libc.munmap(address, _mapped_sizes.pop(address))
 
 
 def _lock_pages(address: int, size: int) -> bool:
