@@ -231,3 +231,18 @@ def test_repeated_upload_needs_no_space_under_the_cap():
         assert (await upload_until_saved(world, upload)).status == "saved"
 
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="DH4: unlisted replicas fill both hubs' transit space.")
+def test_interrupted_uploads_that_fill_the_transit_space_are_completed():
+    async def run_scenario(world):
+        uploads = [create_sized_upload(world, index, 5450) for index in range(18)]
+        for upload in uploads[:16]:
+            await upload_until_saved(world, upload)
+        world.partition_machines(world.hubs[:1])
+        for hub, upload in zip(world.hubs, uploads[16:], strict=True):
+            await hub.process.start_task(hub.node.uploads.store_second_copy(upload, world.read_chunks(upload)))
+        world.network.dropped_pairs.clear()
+        await upload_until_saved(world, uploads[16])
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)
