@@ -2,8 +2,10 @@
 
 import pytest
 
-from replayhub import InvalidCheckpointError
+from replayhub import AgentFencedError, InvalidCheckpointError
+from replayhub.transport.messages.safety import RemoveAgent
 from tests.harness import create_arrays
+from tests.simulation.agent import AGENT_TOKEN
 
 
 @pytest.mark.parametrize("change", [{"version": 2**70}, {"cursor": "\ud800"}])
@@ -24,3 +26,23 @@ def test_saved_segment_is_readable_if_it_is_evicted_before_its_add_arrives(world
     get_add, arrival_time = site.catalog.get_add, world.loop.time() + 2
     monkeypatch.setattr(site.catalog, "get_add", lambda key: get_add(key) if world.loop.time() > arrival_time else None)
     assert agent.create_reader().get_segment(receipt.segment_id).id == receipt.segment_id
+
+
+def test_rejection_survives_an_immediate_loss_of_the_site_disk(world):
+    agent, (rejected_id, kept_id) = world.open_agent(), world.add_segments(2)
+    world.advance_time(7)
+    agent.reject(rejected_id, "invalid")
+    world.site.replace_disk()
+    world.site.start()
+    assert [segment.id for segment in agent.pull()] == [kept_id]
+
+
+def test_removed_agent_neither_publishes_nor_continues_its_pull(world):
+    world.add_segments(3)
+    agent = world.open_agent()
+    world.advance_time(2)
+    next(iterator := agent.pull())
+    world.call_node(world.site, RemoveAgent(agent.name), AGENT_TOKEN)
+    with pytest.raises(AgentFencedError, match="was removed"):
+        next(iterator)
+    world.open_agent().publish(create_arrays(), "liver").wait()

@@ -110,7 +110,7 @@ class PullIterator(Iterator[Segment]):
                 continue
             try:
                 # P5: the site deletes a pruned segment's file in the background, so only its catalog is authoritative.
-                request = LocateSegment(delivery.segment.id, self._session.agent_name)
+                request = LocateSegment(delivery.segment.id, self._session.agent_name, self._session.id)
                 location = channel.call(request, read_timeout_seconds)
                 data = read_segment(channel, location, read_timeout_seconds)
             except SegmentPrunedError:

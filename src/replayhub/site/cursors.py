@@ -9,6 +9,7 @@ from blake3 import blake3
 from replayhub.catalog.database import Database, Transaction
 from replayhub.catalog.dot_sets import DotSet
 from replayhub.concurrency import KeyedLock
+from replayhub.errors import AgentFencedError
 from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT, SHORT_SESSION_ID_LENGTH
 
 _SCHEMA = """
@@ -120,6 +121,11 @@ class CursorStore:
     def is_removed(self, agent_name: str) -> bool:
         sql = "SELECT 1 FROM removed_agents WHERE agent = ?"
         return agent_name not in self.by_agent and bool(self._database.query(sql, agent_name))
+
+    def check_not_removed(self, agent_name: str, session_id: str | None) -> None:
+        """Raise AgentFencedError if the name is removed, and `session_id` is known to precede that removal."""
+        if session_id and self.is_removed(agent_name) and self.get_or_create(agent_name).has_fenced(session_id):
+            raise AgentFencedError(f"Agent {agent_name} was removed from its site.")
 
     def has_lost_cursor(self, agent_name: str) -> bool:
         """Return whether a name without a cursor was in use before a recovery, and has not been removed."""

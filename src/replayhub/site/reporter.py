@@ -26,6 +26,7 @@ BUSY_INTERVAL_SECONDS = 5.0
 IDLE_INTERVAL_SECONDS = 60.0
 RETRY_INTERVAL_SECONDS = 2.0
 SYNC_TIMEOUT_SECONDS = 5.0  # For each of two calls, within the default timeout of `outbox discard`.
+PUSH_TIMEOUT_SECONDS = 2.0  # An agent waits for it, and must keep working while a hub does not answer.
 
 
 class Reporter:
@@ -79,6 +80,11 @@ class Reporter:
         if sessions:
             self._informed_sessions.update(sessions[link] for link in await self._send_report(list(sessions)))
             self._retry_time = get_time() + RETRY_INTERVAL_SECONDS
+
+    async def push_report(self) -> None:
+        """Send a report now. `report_if_due` retries for the hubs that do not store it."""
+        if self._node.is_ready and (links := self._node.links.list_reachable()):
+            await self._send_report(links, PUSH_TIMEOUT_SECONDS)
 
     async def sync_reports(self) -> list[SiteReport]:
         """Send a report now, and return those that hubs store afterwards. A hub keeps one of a higher version."""

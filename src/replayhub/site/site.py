@@ -113,7 +113,7 @@ class Site(Node):
             agent.CountPending: self._create_offline_route(self.deliverer.handle_count_pending),
             agent.CreateCheckpoint: self._create_offline_route(self.sessions.handle_create_checkpoint),
             agent.Commit: self._create_offline_route(self.sessions.handle_commit),
-            agent.RejectSegment: self._create_offline_route(self.sessions.handle_reject),
+            agent.RejectSegment: self._create_offline_route(self._handle_reject),
             agent.GetReceipts: self._create_offline_route(self._handle_get_receipts),
             agent.Flush: Route(AGENTS, self.outbox.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
@@ -214,6 +214,7 @@ class Site(Node):
             raise InvalidRequestError(f"The agent name {REPAIR_AGENT!r} is reserved for repair uploads.")
         await self.rollback_check.wait_for_first_attempt()
         self.agent_tokens.check_write_access()
+        self.cursors.check_not_removed(upload.agent, upload.session)
         async with (
             self.publish_pool.admit(upload.agent),
             contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
@@ -247,6 +248,11 @@ class Site(Node):
             await self.discarder.block_segments(request.ids)
             raise
         return await self.discarder.discard_segments(request.ids)
+
+    async def _handle_reject(self, principal: Principal, request: agent.RejectSegment) -> Empty:
+        await self.sessions.handle_reject(principal, request)
+        await self.reporter.push_report()  # No checkpoint has the rejection yet, so only a report can restore it.
+        return Empty()
 
     async def _handle_remove_agent(self, principal: Principal, request: safety.RemoveAgent) -> Empty:
         await self.sessions.handle_remove(principal, request)

@@ -72,7 +72,7 @@ class SegmentFiles:
             )
             with contextlib.closing(incoming):
                 yield incoming
-        except DiskError as error:
+        except (DiskError, StorageFullError) as error:  # Free bytes do not show a lack of inodes or of quota.
             if not created:
                 self._creation_failure = get_time(), str(error)
             raise

@@ -83,9 +83,10 @@ class Upload(msgspec.Struct, frozen=True):
     site: Name = UNKNOWN_NAME  # Believed only from a hub. A site is identified by its token.
     is_replica: bool = False
     slow_hub: Name | None = None  # The hub that this upload hedges against, and the last choice for its second copy.
+    session: Name | None = None  # Of the `Agent` that publishes. A site refuses that of a removed agent.
 
     def get_path(self) -> str:
-        fields = {"agent": self.agent, "site": self.site, "slow_hub": self.slow_hub}
+        fields = {"agent": self.agent, "site": self.site, "slow_hub": self.slow_hub, "session": self.session}
         query = urllib.parse.urlencode({name: value for name, value in fields.items() if value is not None})
         return f"{REPLICAS_PATH if self.is_replica else SEGMENTS_PATH}{self.id}?{query}"
 

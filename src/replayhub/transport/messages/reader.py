@@ -18,6 +18,7 @@ class LocateSegment(Request[Delivery]):
 
     id: SegmentId
     agent: Name | None = None  # Set by a pull that now reads the segment. The cache need not keep it for that agent.
+    session: Name | None = None  # Of that pull. A site refuses that of a removed agent.
 
 
 class FindExcluded(Request[list[str]]):

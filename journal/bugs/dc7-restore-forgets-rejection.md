@@ -1,0 +1,9 @@
+# DC7: a restore forgot a rejection of the last 5 s
+
+- **Found by** a model tester, on real processes at 9e916e8.
+- **Symptom:** After `reject`, an orderly stop and a restore, the running agent pulled and sampled the segment.
+- **Cause:** The site answered before a hub stored the rejection, and sent no report at its stop.
+- **Fix:** The site sends its report to the reachable hubs before it answers. A report at the stop would not cover a crash.
+- **Test:** `tests/safety/test_agent_requests.py::test_rejection_survives_an_immediate_loss_of_the_site_disk`.
+- **Cost:** Each `reject` sends one report to each hub, and waits up to 2 s for it. If no hub answers, it still succeeds,
+  because agents must work offline; until the next report, only the site's disk and later checkpoints have the rejection.
