@@ -30,10 +30,7 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - An upgrade writes no `segments/discards` files for the discards that are already in the database.
 - On a full disk, a site holds the segments of a refused discard only in memory.
 - A `PUT` without an agent is queued as `unknown`, and should then block every agent's `flush`. That name is not reserved.
-- Under a quota or an inode limit, the cache should never free space for the outbox.
-- Limited pulls should starve a task outside `prefetch_tasks`, as in [CN7](bugs/cn7-limited-pull-starves-uncached-task.md).
-- A mapped `Segment` seems to keep the blocks of its evicted file: once, with 115 MiB free, a pull of eight 40 MB segments ended after one.
-- At `91a5c58`, `load_state_dict` with `version=2**70` raised `OverflowError`, and so did the next `state_dict()`.
+- Under a quota, the cache should never free space for the outbox.
 - At `91a5c58`, `find_excluded([1])` raised a bare `TypeError`, and a NUL in `ca_bundle` gave a traceback.
 
 ## Cases that no tester ran on real processes
