@@ -65,3 +65,9 @@ def test_import_reads_the_catalog_of_a_removed_hub(tmp_path, name):
         lookup = catalog.look_up(ids.values())
     assert list(lookup.prunes) == [ids["pruned"]]
     assert lookup.adds.keys() == {path.name for path in tmp_path.glob("hub-1/segments/??/*")}
+
+
+def test_site_with_extended_cursor_rows_has_a_version_that_earlier_releases_refuse(world):
+    world.open_agent()
+    assert world.site.node.database.query("PRAGMA user_version") == [(3,)]
+    assert world.hubs[0].node.database.query("PRAGMA user_version") == [(2,)]

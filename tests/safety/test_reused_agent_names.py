@@ -2,9 +2,12 @@
 
 import contextlib
 
+import pytest
+
 from replayhub import AgentFencedError
 from replayhub.transport.messages.safety import RemoveAgent
-from tests.harness import get_sorted_ids
+from tests.harness import get_sorted_ids, pull_segments
+from tests.harness.blocking_world import MIRROR_SECONDS
 
 
 def replace_agent_and_restore(world):
@@ -28,3 +31,53 @@ def test_removed_process_does_not_fence_its_successor(world):
     with contextlib.suppress(AgentFencedError):
         removed_agent.commit()
     successor.commit()
+
+
+def reject_and_commit(world):
+    """Add two segments, of which `learner` rejects one and commits the other. Return their sorted IDs."""
+    segment_ids, agent = world.add_segments(2), world.open_agent()
+    agent.reject(segment_ids[0], "other columns")
+    pull_segments(agent, 1)
+    agent.commit()
+    return sorted(segment_ids)
+
+
+@pytest.mark.parametrize("should_rewind", [False, True])
+def test_successor_that_opens_before_the_rollback_check_inherits_nothing(world, should_rewind):
+    segment_ids = reject_and_commit(world)
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.roll_back_site()
+    successor = world.open_agent()
+    if should_rewind:
+        successor.rewind()
+    world.advance_time(30)
+    assert get_sorted_ids(successor.pull()) == segment_ids
+
+
+def test_successor_inherits_nothing_from_the_report_of_a_stopped_clone(world):
+    world.site.take_backup()
+    segment_ids = reject_and_commit(world)
+    world.advance_time(MIRROR_SECONDS)
+    clone = world.site.create_clone()
+    clone.start()
+    world.advance_time(MIRROR_SECONDS)
+    clone.crash()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.open_agent()
+    world.advance_time(30)
+    assert get_sorted_ids(world.open_agent().pull()) == segment_ids
+
+
+@pytest.mark.parametrize("should_rebuild", [False, True])
+def test_checkpoint_does_not_restore_the_rejections_of_a_removed_agent(world, should_rebuild):
+    segment_ids, agent = world.add_segments(2), world.open_agent()
+    world.advance_time(MIRROR_SECONDS)
+    agent.reject(segment_ids[0], "by mistake")
+    checkpoint = agent.state_dict()
+    world.call_node(world.site, RemoveAgent("learner"))
+    successor = world.open_agent()
+    if should_rebuild:
+        world.rebuild_site()
+    successor.load_state_dict(checkpoint)
+    assert get_sorted_ids(successor.pull()) == sorted(segment_ids)

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from replayhub import AgentFencedError
-from replayhub.transport.messages.agent import Commit, OpenAgent
+from replayhub.transport.messages.agent import Checkpoint, Commit, OpenAgent
 from replayhub.transport.messages.status import MAX_REJECTION_COUNT
 from tests.harness import create_arrays, get_sorted_ids, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
@@ -64,7 +64,8 @@ def test_open_whose_response_was_lost_can_be_repeated_after_a_rebuild(world):
     world.call_node(world.site, request)
     world.rebuild_site()
     checkpoint = world.call_node(world.site, request)
-    assert world.call_node(world.site, Commit("learner", request.session, 1)) == checkpoint
+    expected = Checkpoint(*(getattr(checkpoint, name) for name in Checkpoint.__struct_fields__))
+    assert world.call_node(world.site, Commit("learner", request.session, 1)) == expected
 
 
 def test_rewind_after_the_backup_outlasts_a_restore(world):
@@ -144,3 +145,19 @@ def test_rejections_that_a_checkpoint_merges_beyond_the_limit_stay_in_effect(wor
     agent.load_state_dict(checkpoint)
     world.rebuild_site()
     assert not list(world.open_agent(start="all").pull())
+
+
+@pytest.mark.parametrize("load_count", [1, 2])
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_load_before_the_rollback_check_does_not_change_the_owner(world, load_count, has_successor):
+    agent = world.open_agent()
+    checkpoint = agent.state_dict()
+    world.site.take_backup()
+    owner = world.open_agent("learner" if has_successor else "other")
+    world.roll_back_site()
+    for _ in range(load_count):
+        agent.load_state_dict(checkpoint)
+    world.advance_time(30)
+    with pytest.raises(AgentFencedError) if has_successor else contextlib.nullcontext():
+        agent.commit()
+    owner.commit()

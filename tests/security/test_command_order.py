@@ -9,9 +9,11 @@ from replayhub.catalog.settings import Credential, SchemaPolicy, Settings
 from replayhub.cli import site
 from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import reserve_version
+from replayhub.deployment.joining import invite_site
 from replayhub.deployment.reissue import reissue_operator_kit
 from replayhub.errors import UnavailableError
 from replayhub.transport.kit import load_kit
+from replayhub.transport.messages.access import InviteSite
 from replayhub.transport.messages.admin import ListSettings
 from tests.harness import wait_until
 from tests.harness.access import create_channel, is_token_accepted, read_token, run_join
@@ -144,3 +146,22 @@ def test_damaged_version_file_is_rewritten(tmp_path, monkeypatch, content):
     version = reserve_version(*arguments)
     monkeypatch.setattr("time.time", lambda: 1.0)
     assert version < reserve_version(*arguments) < 2**62
+
+
+def test_reissue_that_may_void_the_cursors_refuses_to_keep_them(create_network, monkeypatch):
+    network = create_network(2, 1)
+    start_connected_hubs(network.hubs)
+    client = NetworkClient.from_admin_kit(network.admin_kit, 30)
+    credential = client.settings.get(Credential, "site-1")
+    request = InviteSite("site-1", "", 600, is_reissue=True, should_keep_cursors=True)
+    with monkeypatch.context() as patch:
+        mock_earlier_release(patch, lambda name: name == "hub-2")
+        for hub in network.hubs:
+            with pytest.raises(UnavailableError, match="Upgrade hub-2 first"):
+                invite_site(client, network.admin_kit, request, hub.name)
+    client.discover_members()
+    assert client.settings.get(Credential, "site-1") == credential
+    invite_site(client, network.admin_kit, request, "hub-1")
+    network.hubs[1].kill()
+    with pytest.raises(UnavailableError, match="needs two hubs"):
+        invite_site(client, network.admin_kit, request, "hub-1")

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from replayhub.catalog.settings import Credential
-from replayhub.client.network import NetworkClient
+from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.client.ordered_changes import send_ordered_change
 from replayhub.config_files import load_toml, read_text, write_private_file
 from replayhub.deployment.config import NodeDirectory, SiteConfig
@@ -17,7 +17,7 @@ from replayhub.deployment.hub_client import create_hub_client
 from replayhub.deployment.inventory import SiteEntry
 from replayhub.deployment.known_hubs import merge_settings
 from replayhub.deployment.provision import Network, write_site_directory
-from replayhub.errors import ConfigurationError, InvalidRequestError
+from replayhub.errors import ConfigurationError, InvalidRequestError, UnavailableError
 from replayhub.names import Name
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.store.disk import sync_path
@@ -67,9 +67,24 @@ def invite_site(
 ) -> tuple[JoinCode, float]:
     """Send `request` with the hash of a new token. Return the join code and its expiry time."""
     hub, token, kit = client.select_ready_hub(hub_name), create_token(), client.kit
+    if request.should_keep_cursors:
+        _check_hubs_keep_cursors(client, hub)
     request = msgspec.structs.replace(request, token_hash=hash_token(token))
     expiry_time = send_ordered_change(client, kit_path, hub, request, (Credential, request.name))
     return JoinCode(kit.network_id, request.name, client.urls[hub.name], kit.ca_certificate, token), expiry_time
+
+
+def _check_hubs_keep_cursors(client: NetworkClient, hub: HubConnection) -> None:
+    """A hub of an earlier release voids the site's report at any reissue, and no later reissue restores it."""
+    statuses, errors = client.fetch_statuses()
+    is_upgraded = {name: status.supports_change_versions for name, status in statuses.items()}
+    is_upgraded[hub.name] = hub.supports_change_versions
+    if outdated_names := sorted(name for name in is_upgraded if not is_upgraded[name]):
+        raise UnavailableError(
+            f"--keep-cursors needs upgraded hubs. Nothing was changed. Upgrade {', '.join(outdated_names)} first."
+        )
+    if errors and len(is_upgraded) == 1:  # A recovery reads all hubs but one, so it reads one of any two.
+        raise UnavailableError(f"--keep-cursors needs two hubs, but only {hub.name} answers. Nothing was changed.")
 
 
 def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | None, ca_bundle: Path | None) -> None:

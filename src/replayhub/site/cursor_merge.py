@@ -39,15 +39,38 @@ class CursorMerger:
                 if name in statuses:
                     with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor counts as not mirrored.
                         cursor = await self._merge_progress(cursor, report, statuses[name])
+                is_later = self._is_owner_later(cursor, report)
                 cursor = self._merge_sessions(cursor, report)
                 # Absence from a report proves no removal. An agent that has opened since this start is later than it.
-                if name in report.removed_agents and not self._has_opened(cursor):
-                    await self._cursors.remove(replace(cursor, fenced_session_ids=cursor.list_session_ids()))
-                else:
+                if name not in report.removed_agents:
                     cursors.append(cursor)
+                elif is_later:
+                    cursors.append(self._drop_inherited_progress(cursor, cursor.owner_id))
+                else:
+                    await self._cursors.remove(replace(cursor, fenced_session_ids=cursor.list_session_ids()))
             await self._cursors.save(
                 [replace(item, delivered=item.committed, session=None) for item in cursors], presumed_handed
             )
+
+    async def reset_replaced_agents(self, void_reports: list[SiteReport]) -> None:
+        """Empty each cursor whose agent may have been removed. A forged report only causes redeliveries."""
+        for report in void_reports:
+            for name, history in report.histories.items():
+                async with self._cursors.locks.hold(name):
+                    cursor = self._cursors.by_agent.get(name)
+                    if cursor is None or self._describes_predecessor(report, cursor):
+                        continue
+                    if name in report.removed_agents or history.creation_id != cursor.creation_id:
+                        await self._cursors.save([self._drop_inherited_progress(cursor, history.creation_id)])
+
+    def _drop_inherited_progress(self, cursor: Cursor, creation_id: str | None) -> Cursor:
+        """Give `cursor` to the agent `creation_id`, without the commits and rejections of the agent on the disk."""
+        initial = self._initial_cursors.get(cursor.agent)
+        if initial is None or initial.creation_id != cursor.creation_id:
+            return cursor
+        rejections = {key: reason for key, reason in cursor.rejections.items() if key not in initial.rejections}
+        # `handed` stays, so what comes again is marked as redelivered. A running process presents its own checkpoint.
+        return replace(cursor, committed=DotSet(), delivered=DotSet(), rejections=rejections, creation_id=creation_id)
 
     async def restore_names(self, reports: list[SiteReport]) -> None:
         await self._cursors.add_known_names({name for report in reports for name in report.known_agent_names})
@@ -57,9 +80,14 @@ class CursorMerger:
         initial = self._initial_cursors.get(cursor.agent, Cursor(cursor.agent))
         return cursor.session is not None and shorten_session_id(cursor.session.id) != initial.owner_id
 
+    def _is_owner_later(self, cursor: Cursor, report: SiteReport) -> bool:
+        return self._has_opened(cursor) and not _continues_fenced_session(cursor, report)
+
     def _describes_predecessor(self, report: SiteReport, cursor: Cursor) -> bool:
-        """Return whether this process has removed the agent that `report` lists under the name of `cursor`."""
+        """Return whether this site has removed the agent that `report` lists under the name of `cursor`."""
         initial, history = self._initial_cursors.get(cursor.agent), report.histories.get(cursor.agent)
+        if history and any(key and cursor.has_fenced(key) for key in (history.owner_id, history.creation_id)):
+            return cursor.agent not in self._cursors.by_agent or cursor.creation_id != history.creation_id
         if not (initial and history and history.owner_id and initial.creation_id == history.creation_id):
             return False
         return cursor.agent not in self._cursors.by_agent or cursor.creation_id != initial.creation_id
@@ -89,8 +117,18 @@ class CursorMerger:
         history = report.histories.get(cursor.agent, AgentHistory())
         replaced_ids: list[str | None] = [shorten_session_id(report.removed_agents.get(cursor.agent) or "")]
         owner_ids = [history.owner_id, cursor.owner_id]
-        if self._has_opened(cursor) and cursor.owner_id not in {history.owner_id, *history.fenced_ids}:
+        if _continues_fenced_session(cursor, report):
+            replaced_ids.append(cursor.owner_id)
+        elif self._has_opened(cursor) and cursor.owner_id not in {history.owner_id, *history.fenced_ids}:
             replaced_ids.append(history.owner_id)
         replaced_ids += itertools.chain(*itertools.zip_longest(history.fenced_ids, cursor.fenced_session_ids))
         owner_id = next((key for key in owner_ids if key and key not in replaced_ids), None)
         return replace(cursor, owner_id=owner_id, fenced_session_ids=merge_session_ids(replaced_ids))
+
+
+def _continues_fenced_session(cursor: Cursor, report: SiteReport) -> bool:
+    """Return whether the process that owns `cursor` had been replaced or removed before it reopened its session."""
+    history = report.histories.get(cursor.agent, AgentHistory())
+    if cursor.session is None or cursor.session.continued_id not in history.fenced_ids:
+        return False
+    return history.owner_id not in cursor.list_session_ids()  # Otherwise, that process replaced its own session.

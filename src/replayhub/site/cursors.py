@@ -18,6 +18,7 @@ CREATE TABLE IF NOT EXISTS cursors (
     details BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB NOT NULL, fenced BLOB NOT NULL);
 """
+CURSORS_FORMAT_VERSION = 3  # Version 2 has only the first four fields of `_Details`.
 WILDCARD_PREFIX = "*"  # Of an element of `fenced_session_ids` that is no session ID. A valid name cannot contain it.
 KNOWN_NAMES_KEY = "known_agent_names"
 
@@ -36,6 +37,7 @@ class Session(msgspec.Struct, frozen=True):
     batch_number: int = 0
     batch: dict[str, bool] = {}  # The `redelivered` flag of each ID in batch `batch_number`, for a retry.
     is_provisional: bool = False  # It took its cursor from an unchecked disk, and has had no batch since.
+    continued_id: str | None = None  # The short ID of the first session that its process reopened on an unchecked disk.
 
 
 @dataclass(frozen=True)
@@ -96,6 +98,7 @@ def _decode_fenced_ids(data: bytes) -> tuple[str, ...]:
 
 class CursorStore:
     def __init__(self, database: Database) -> None:
+        database.require_format_version(CURSORS_FORMAT_VERSION)
         database.create_tables(_SCHEMA)
         database.protect_table("cursors")
         database.protect_table("removed_agents")
@@ -118,9 +121,12 @@ class CursorStore:
             cursor = replace(cursor, handed=cursor.handed | DotSet.deserialize(handed), fenced_session_ids=fenced_ids)
         return cursor
 
+    def has_removal(self, agent_name: str) -> bool:
+        """Return whether an agent of this name was removed. The name may be in use again."""
+        return bool(self._database.query("SELECT 1 FROM removed_agents WHERE agent = ?", agent_name))
+
     def is_removed(self, agent_name: str) -> bool:
-        sql = "SELECT 1 FROM removed_agents WHERE agent = ?"
-        return agent_name not in self.by_agent and bool(self._database.query(sql, agent_name))
+        return agent_name not in self.by_agent and self.has_removal(agent_name)
 
     def check_not_removed(self, agent_name: str, session_id: str | None) -> None:
         """Raise AgentFencedError if the name is removed, and `session_id` is known to precede that removal."""

@@ -45,8 +45,8 @@ from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_C
 from replayhub.transport.service import Principal
 
 CHECKPOINT_VERSION = 1
-# Keys of `DotSet.by_task` that match no task or site, so their positions are not members. Earlier releases ignore them.
-REJECTED_KEY = "//rejected"  # In a checkpoint.
+# Keys of `DotSet.by_task` that match no task or site, so their positions are not members. 0.1.0 refuses them.
+REJECTED_KEY_PREFIX = "//rejected/"  # In a checkpoint. The `creation_id` of the rejecting agent follows it.
 SKIPPED_KEY = "//skipped"  # What `start` has skipped, in an initial checkpoint and in `handed`.
 PROVISIONAL_PREFIX = "provisional:"  # Of a cursor from an unchecked disk. A reopen prefers the site's cursor to it.
 
@@ -152,10 +152,18 @@ class Sessions:
             cursor.with_committed(committed),
             handed=cursor.handed | delivered.without_positions(cursor.handed.by_task.get(SKIPPED_KEY, BitMap64())),
             delivered=delivered,
-            session=Session(request.session, is_provisional=is_provisional),
+            session=Session(
+                request.session, is_provisional=is_provisional, continued_id=self._get_continued_id(cursor, request)
+            ),
             owner_id=short_id,
             fenced_session_ids=tuple(key for key in cursor.list_session_ids() if key != short_id),
         )
+
+    def _get_continued_id(self, cursor: Cursor, request: OpenAgent) -> str | None:
+        """R17: a recovery may yet reveal that the process which sent `request` had been fenced."""
+        if request.previous_session is None or self._node.is_ready:
+            return None
+        return (cursor.session and cursor.session.continued_id) or shorten_session_id(request.previous_session)
 
     def _may_apply_start(self, agent_name: str) -> bool:
         """P3: `start` would make an agent whose cursor was lost skip what it has not learned."""
@@ -167,13 +175,21 @@ class Sessions:
     async def _apply_reserved_keys(self, cursor: Cursor, dot_set: DotSet) -> tuple[Cursor, DotSet]:
         """Remove the entries with reserved keys from `dot_set`, and apply them to the agent of `cursor`."""
         by_task = dict(dot_set.by_task)
-        if rejected := by_task.pop(REJECTED_KEY, None):
-            cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
+        if rejected_key := next((key for key in by_task if key.startswith(REJECTED_KEY_PREFIX)), None):
+            rejected = by_task.pop(rejected_key)
+            if not self._may_be_predecessor(cursor, rejected_key.removeprefix(REJECTED_KEY_PREFIX)):
+                cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
         if repeated := by_task.pop(REPEATED_KEY, None):
             await self._repeats.restore_positions(cursor.agent, repeated)
         if skipped := by_task.pop(SKIPPED_KEY, None):
             cursor = replace(cursor, handed=cursor.handed | DotSet(by_task={SKIPPED_KEY: skipped}))
         return cursor, DotSet(dot_set.any_task, by_task)
+
+    def _may_be_predecessor(self, cursor: Cursor, creation_id: str) -> bool:
+        """Return whether `creation_id` may identify a removed agent that had the name of `cursor`."""
+        if creation_id == (cursor.creation_id or ""):
+            return False
+        return cursor.has_fenced(creation_id) or self._cursors.has_removal(cursor.agent)
 
     def _get_wildcard(self) -> str:
         """Return the element of `fenced_session_ids` that matches every session until the site's next recovery."""
@@ -257,9 +273,10 @@ class Sessions:
         return BitMap64([position for adds in lookup.adds.values() for position in adds])
 
     def _export_checkpoint(self, agent_name: str, dot_set: DotSet) -> Checkpoint:
-        if rejections := self._cursors.by_agent.get(agent_name, Cursor(agent_name)).rejections:
-            rejected = find_rejected_positions(self._catalog, rejections)
-            dot_set = DotSet(dot_set.any_task, dot_set.by_task | {REJECTED_KEY: rejected})
+        if (stored := self._cursors.by_agent.get(agent_name)) and stored.rejections:
+            rejected = find_rejected_positions(self._catalog, stored.rejections)
+            rejected_key = REJECTED_KEY_PREFIX + (stored.creation_id or "")
+            dot_set = DotSet(dot_set.any_task, dot_set.by_task | {rejected_key: rejected})
         if repeated := self._repeats.get_positions(agent_name):
             dot_set = DotSet(dot_set.any_task, dot_set.by_task | {REPEATED_KEY: repeated})
         cursor = base64.b64encode(export_dot_set(self._catalog, dot_set)).decode()
