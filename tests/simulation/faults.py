@@ -200,17 +200,19 @@ class FaultInjector:
         if self._is_known_to_hubs(machine, hubs) and self._losses.begin_loss(machine):
             pairs = self._list_boundary_pairs([machine, uninformed_hub], world.machines.values())
             cut = self._cut_links("partly seen rollback", world.network.refused_pairs, pairs)
-            await asyncio.gather(cut, self._roll_back_disk(machine, snapshot))
+            await asyncio.gather(cut, self._roll_back_disk(machine, snapshot, is_partly_seen=True))
         self._is_hiding_state = False
 
-    async def _roll_back_disk(self, machine, snapshot):
+    async def _roll_back_disk(self, machine, snapshot, *, is_partly_seen=False):
         self._world.record_fault("rollback", machine.name)
         self._losses.unchecked_rollback_count += 1
         machine.replace_disk(snapshot)
         machine.disk.is_stale = False
+        if is_partly_seen and machine.is_hub:
+            self._world.oracle.undetected_rollback_names.add(machine.name)
         await self._restart_later(machine)
-        while machine.name in self._world.machines and not (
-            machine.node and machine.node.is_ready and machine.node.rollback_check.is_confirmed
+        while machine.name in self._world.machines and (
+            not (machine.node and machine.node.is_ready) or machine.name in self._world.oracle.undetected_rollback_names
         ):
             await asyncio.sleep(0.1)
         self._losses.unchecked_rollback_count -= 1

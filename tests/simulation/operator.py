@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import re
 from dataclasses import replace
 
 from replayhub.catalog.settings import HubMember
@@ -89,16 +91,31 @@ class SimulatedOperator:
         is_forced = self._generator.random() < 0.7  # Otherwise hubs refuse while another member is offline.
         request = RemoveHub(hub.name, is_dead=True, abandon_last_copies=is_forced)
         self._dead_removals.append(request)
+        start_time = self._world.loop.time()
         while refusal := await self._request_change(request):
-            # Only the dead hub could end these three refusals.
+            # Only the dead hub could end these four refusals.
+            sealed = [other.node for other in self._world.hubs if other.node and other.node.follower.is_sealed]
+            request.abandon_last_copies |= any(
+                hub.name in node.rollback_check.list_unanswered_hubs() for node in sealed
+            )
             recovering = [other.node for other in self._world.hubs if other.node and other.node.disk.is_recovering]
             request.abandon_last_copies |= any(hub.name in node.readiness.list_awaited_hubs() for node in recovering)
-            request.abandon_last_copies |= "has not answered since the start of" in refusal
+            if match := re.search(r"has not answered since the start of (.+?), which", refusal):
+                request.abandon_last_copies |= self._check_unanswered_refusal(hub, match[1].split(", "), start_time)
             if "removed without a check" in refusal:
                 was_forced = any(item.abandon_last_copies and item is not request for item in self._dead_removals)
                 self._oracle.require(was_forced, f"R13: no other removal was forced, but {refusal}")
                 request.abandon_last_copies = True
             await asyncio.sleep(RETRY_SECONDS)
+            start_time = self._world.loop.time()
+
+    def _check_unanswered_refusal(self, dead_hub, names, request_time):
+        """Require that the hubs `names` were unconfirmed. Return whether one of them still awaits `dead_hub`."""
+        for name in names:
+            is_justified = self._oracle.unconfirmed_end_times.get(name, -math.inf) >= request_time
+            self._oracle.require(is_justified, f"R13: the removal of {dead_hub.name} awaits {name}, which is confirmed")
+        checks = [hub.node.rollback_check for hub in self._world.hubs if hub.node and hub.name in names]
+        return any(dead_hub.name in check.list_unanswered_hubs() for check in checks)
 
     def restore_capacity(self):
         """Raise the caps to make up for hubs that were removed without consent. Return whether any hub restarts."""

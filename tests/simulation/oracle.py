@@ -7,7 +7,6 @@ from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
-from replayhub.hub.hub import Hub
 from replayhub.transport.messages.admin import AddHub, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
 from tests.simulation.cap_oracle import CapOracle
@@ -42,6 +41,8 @@ class Oracle:
         self.saved_ids = set()
         self.pruned_ids = set()  # In effect on some node.
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
+        self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
+        self.unconfirmed_end_times = {}  # By node name: when its latest rollback check ended, or infinity.
         self.has_unrepaired_loss = False
         self._world = world
         self._caps = CapOracle(self.payloads)
@@ -82,6 +83,8 @@ class Oracle:
                 state := (node.database.commit_count, node.is_ready, node.rollback_check.is_confirmed)
             ):
                 checked_state = state
+                end_time = min(self.unconfirmed_end_times.get(node.name, math.inf), self._world.loop.time())
+                self.unconfirmed_end_times[node.name] = end_time if node.rollback_check.is_confirmed else math.inf
                 self._check_catalog(node)
                 self._observe_live_ids()
 
@@ -115,6 +118,8 @@ class Oracle:
                 self._effective_heads[stream] = head
                 copy_count = self.count_record_copies(stream, head)
                 self.require(copy_count >= self.required_copy_count, f"R2: {node.name} applied a record on one hub")
+        if node.rollback_check.is_confirmed or node.disk.is_recovering:
+            self.undetected_rollback_names.discard(node.name)
         if not node.is_ready:
             return
         try:
@@ -126,7 +131,7 @@ class Oracle:
         self._shown_ids[node.name] |= live_ids
         self._shown_pruned_ids[node.name] |= pruned_ids
         self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
-        if isinstance(node, Hub) and not node.rollback_check.is_confirmed:
+        if node.name in self.undetected_rollback_names:
             return  # R11: it refuses to list.
         self.require(not self._shown_pruned_ids[node.name] & live_ids, f"P5: {node.name} lists a pruned segment")
         self.require(self._shown_pruned_ids[node.name] <= pruned_ids, f"P5: {node.name} forgot a prune")

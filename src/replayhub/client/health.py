@@ -93,6 +93,13 @@ def describe_single_copies(hub: HubStatus) -> str:
     return f"{hub.name} has replicas without a confirmed second copy: {hub.under_replicated_count:,}."
 
 
+def describe_unanswered_hubs(hub: HubStatus) -> str:
+    return (
+        f"{hub.name} cannot list segments or finish a drain: it has yet to ask {', '.join(hub.unanswered_hubs)} "
+        "whether its disk was rolled back. Start, reconnect or remove those hubs."
+    )
+
+
 def describe_incomplete_count(hub: HubStatus) -> str:
     return f"{hub.name} is still counting the copies of its segments."
 
@@ -150,6 +157,8 @@ def _find_hub_problems(hub: HubStatus, running_names: set[str]) -> Iterator[str]
     yield from _find_node_problems(hub)
     if peer_names := [link.name for link in hub.links if not link.is_up and link.name in running_names]:
         yield f"{hub.name} cannot reach {', '.join(peer_names)}."
+    if hub.unanswered_hubs and not hub.is_catching_up:
+        yield describe_unanswered_hubs(hub)
     if hub.under_replicated_count:
         yield describe_single_copies(hub)
     if hub.lost_count:

@@ -9,6 +9,7 @@ import msgspec
 
 from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
+from replayhub.client.health import describe_unanswered_hubs
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient, describe_state, is_serving
 from replayhub.errors import NotFoundError, UnavailableError
@@ -75,6 +76,7 @@ def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verifi
     serving = {name: status for name, status in statuses.items() if is_serving(status)}
     problems = [f"{name} is unreachable. {error}" for name, error in errors.items()]
     problems += [describe_state(status) for name, status in statuses.items() if name not in serving]
+    problems += [describe_unanswered_hubs(status) for status in serving.values() if status.unanswered_hubs]
     if len(partitions := find_partitions(serving)) > 1:
         problems.append(f"The hubs are partitioned: {' | '.join(', '.join(names) for names in partitions)}.")
     problems += [f"{name} lags behind {source}." for source, name in _find_lagging_hubs(client, serving, show_progress)]

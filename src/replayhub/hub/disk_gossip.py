@@ -47,6 +47,7 @@ class DiskGossip:
         self._inquiries: dict[tuple[str, int], _Inquiry] = {}  # By node name and nonce.
         self._change_count = 0  # Of inquiries and their answers.
         self._changed = Signal()
+        self._initial_generation = node.disk.generation
         node.rollback_check.hub_checks.append(self._restore_copies)
 
     async def run(self) -> None:
@@ -57,13 +58,33 @@ class DiskGossip:
         )
 
     async def handle_inquiry(self, principal: Principal, request: RelayDiskInquiry) -> dict[str, WitnessedDisk]:
-        return await self._collect_answers(principal.name, request)
+        answers = await self._collect_answers(principal.name, request)
+        return {link.name: WitnessedDisk() for link in self._node.links if self._has_never_started(link)} | answers
+
+    def _has_never_started(self, link: HubLink) -> bool:
+        """R12: an added hub serves no site before it has synced with every member, which includes this hub."""
+        credential = self._node.catalog.settings.get(Credential, link.name)
+        is_unannounced = credential is not None and credential.authorization is not None and not credential.has_started
+        is_unseen = link.state is None and self.states.get_witnessed(link.name) == WitnessedDisk()
+        return is_unannounced and is_unseen and self._node.is_ready
+
+    def _is_joining(self) -> bool:
+        """Return whether this is an added hub in its first recovery, which has no earlier states to lose."""
+        node = self._node
+        credential = node.catalog.settings.get(Credential, node.name)
+        is_added = credential is not None and credential.authorization is not None
+        is_first_disk = node.rollback_check.is_complete and not node.disk.has_replaced_disk()
+        return is_added and is_first_disk and node.disk.recovery_count == 0
 
     async def handle_exchange(self, principal: Principal, request: ExchangeDiskEvidence) -> DiskEvidence:
         await self._check_peer(principal)
         link = self._node.links.get_link(principal.name)
         self._merge_evidence(request.evidence)
-        return self._create_evidence(link, self._read_states() if request.needs_states or not link.is_up else {})
+        evidence = self._create_evidence(link, self._read_states() if request.needs_states or not link.is_up else {})
+        if request.needs_states:
+            names = self._node.catalog.settings.get_all(Credential)
+            evidence.copies = {name: self.states.copies.list_states(name) for name in names}
+        return evidence
 
     async def _collect_answers(self, node_name: str, request: RelayDiskInquiry) -> dict[str, WitnessedDisk]:
         answers = self._merge_inquiry(DiskInquiry(node_name, request.nonce, MAX_INQUIRY_LIFETIME_SECONDS, {})).answers
@@ -91,7 +112,11 @@ class DiskGossip:
         """Send changes until the peer restarts. Poll it only if it cannot send its own."""
         session, is_peer_dialling, next_poll_time = link.session, False, 0.0
         sent_states: dict[str, DiskState] = {}
+        restored_generation = self._initial_generation
         while link.session == session:
+            if restored_generation != (generation := self._node.disk.generation):
+                await self._exchange_evidence(link, {}, needs_states=True)  # A recovery began after `_restore_copies`.
+                restored_generation = generation
             change_count, states = self._change_count, self._read_states()
             changed_states = {name: state for name, state in states.items() if sent_states.get(name) != state}
             if changed_states or self._inquiries or not is_peer_dialling or get_time() >= next_poll_time:
@@ -142,7 +167,7 @@ class DiskGossip:
         answers = received.answers | inquiry.answers
         # A site may skip one hub, so one that has lost its states must not count. A hub waits for all others anyway.
         is_witness = not node.disk.is_recovering or node.catalog.settings.get(HubMember, received.node)
-        if is_witness and node.name not in {received.node, *answers}:
+        if node.name not in {received.node, *answers} and (is_witness or self._is_joining()):
             answers[node.name] = self.states.get_witnessed(received.node)
         if is_new or len(answers) > len(inquiry.answers):
             inquiry.answers.update(answers)

@@ -24,6 +24,13 @@ class DiskStateCopies:
             self._unwritten[f"disk_state_copies/{node_name}"] = [*states.values(), state][-MAX_STATE_COPY_COUNT:]
             self._changed.notify()
 
+    def restore_states(self, node_name: str, states: list[DiskState]) -> None:
+        """Skip the known `states`: adding one again after its eviction would evict a later one."""
+        known_states = self.list_states(node_name)
+        for state in states:
+            if state not in known_states:
+                self.add_state(node_name, state)
+
     async def write_changes(self) -> None:
         """Wait for changes, and store them. No request waits for this, so a stalled or full disk delays none."""
         await self._changed.wait_until(lambda: self._unwritten)

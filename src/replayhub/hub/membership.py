@@ -186,7 +186,8 @@ class Membership:
         active_names, stored_heads = self._list_active_names(), self._sync.get_stored_heads()
         holders = [link for link in self._node.links if link.heads and covers(link.heads, stored_heads)]
         ready_names = {link.name for link in holders if link.state and link.state.is_ready}
-        return self._node.rollback_check.is_complete and len(ready_names & active_names) >= COPY_COUNT
+        # R11: the check of `remove --dead` asks only members, so a hub that left would leave its rollback undetected.
+        return self._node.rollback_check.is_confirmed and len(ready_names & active_names) >= COPY_COUNT
 
     async def advance_departures(self) -> None:
         """Advance this hub's own drain, and remove the peers that report that they are drained."""
@@ -248,7 +249,7 @@ class Membership:
         synced = {link.name for link in node.links if link.has_ready_sync_after(counts.get(link.name, 0))}
         may_be_cancelled = any(get_kind(stream) == Kind.SETTING for stream in node.catalog.pending_heads)
         has_successors = len(synced & self._list_active_names()) >= COPY_COUNT
-        return self._replicas.is_empty and has_successors and not may_be_cancelled
+        return self._replicas.is_empty and has_successors and not may_be_cancelled and node.rollback_check.is_confirmed
 
     def _list_active_names(self) -> set[str]:
         return {member.name for member in self._settings.list_members() if member.state == "active"}

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from replayhub.catalog.database import Transaction
 from replayhub.catalog.settings import StorageCap
 from replayhub.concurrency import Signal, get_time
-from replayhub.errors import ReplayHubError
+from replayhub.errors import ReplayHubError, UnavailableError
 from replayhub.hub.cap_consent import CONFIRMATION_TIMEOUT_SECONDS
 from replayhub.hub.capacity import get_current_caps
 from replayhub.node.base import Node
@@ -60,7 +60,16 @@ class PruneQuorum:
         if sum(map(self._may_prune_without_majority, self._node.links)) > 1:
             return False
         is_voter = get_current_caps(self._node.catalog.settings)[self._node.name] != 0
-        return is_voter and len(self.list_ready_peers()) >= self._count_required_peers()
+        return is_voter and self._may_vote() and len(self.list_ready_peers()) >= self._count_required_peers()
+
+    def _may_vote(self) -> bool:
+        """R11: a rolled-back hub may have forgotten a vote, which the other hubs of that majority can reveal.
+
+        One voter may be silent, or a dead hub would stop the prunes and thus saving. A majority of four or more
+        voters has two other hubs, so one of them has answered.
+        """
+        caps = get_current_caps(self._node.catalog.settings)
+        return sum(caps[name] != 0 for name in self._node.rollback_check.list_unanswered_hubs()) <= 1
 
     def _count_required_peers(self) -> int:
         return max(1, sum(cap != 0 for cap in get_current_caps(self._node.catalog.settings).values()) // 2)
@@ -71,6 +80,8 @@ class PruneQuorum:
 
     async def store_vote(self, ballot: Ballot, victim_ids: list[str] | None = None) -> CapPruneVote:
         """Promise `ballot` and accept any `victim_ids`, unless a higher ballot is promised. Return the durable vote."""
+        if ballot != (0, 0) and not self._may_vote():  # (0, 0) is the probe of `_probe_release`.
+            raise UnavailableError(f"{self._node.name} cannot vote before its rollback check has more answers.")
 
         def update_vote(transaction: Transaction) -> CapPruneVote:
             vote = transaction.get_value(_VOTE_KEY, CapPruneVote) or CapPruneVote()

@@ -67,8 +67,9 @@ class LastCopyCheck:
             raise ConflictError(f"{dead_name} may hold the last copy of {count}. {ABANDON_REMEDY}")
         if names := list_unconfirmed_hubs(self._node, dead_name):
             raise ConflictError(
-                f"Every listed segment has a copy without {dead_name}. But it has not answered since the start of "
-                f"{', '.join(names)}, so it may hold the last copy of what a rollback to a snapshot removed there. "
+                f"No known last copy is at stake: every listed segment has a copy without {dead_name}. "
+                f"But it has not answered since the start of {', '.join(names)}, which cannot list segments until it "
+                "does or is removed. It may hold the last copy of what a rollback to a snapshot removed there. "
                 f"{ABANDON_REMEDY} If no hub was rolled back, that abandons nothing."
             )
 

@@ -68,6 +68,10 @@ class DiskIdentity:
     def recovery_count(self) -> int:
         return self._state.recovery_count
 
+    def has_replaced_disk(self) -> bool:
+        """Return whether a hub has shown a generation with which no process of this disk started."""
+        return not {start.generation for start in self._state.starts}.issuperset(self._state.superseded_generations)
+
     def get_version(self) -> DiskVersion:
         return self._create_version(self._incarnation, self._database.commit_count)
 

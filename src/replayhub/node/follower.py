@@ -118,7 +118,9 @@ class CatalogFollower:
         if not self.is_sealed:
             await self._catalog.merge_runs(response.runs, values={f"witness/{link.name}": response.hub.disk})
             if response.is_complete and not link.get_sync_after(exchange_number):
-                link.completed_sync = CompletedSync(exchange_number, response.pending_heads, response.hub.is_ready)
+                link.completed_sync = CompletedSync(
+                    exchange_number, response.pending_heads, response.hub.is_ready, response.hub.is_unconfirmed
+                )
         if response.summary:
             await self._catalog.confirm_pending(response.summary.heads)
         link.record_success()

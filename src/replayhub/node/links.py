@@ -27,6 +27,7 @@ class CompletedSync(NamedTuple):
     exchange_number: int
     pending_heads: Heads
     is_hub_ready: bool
+    is_hub_unconfirmed: bool
 
 
 class HubLink:
