@@ -114,7 +114,7 @@ def remove_pruned(buffer: ReplayBuffer, agent: Agent) -> None:
     """Remove the rows of each imported `Segment` that is pruned, or that `agent` has rejected."""
     _check_supported(buffer)
     segment_ids = {segment_id for segment_id, _ in _get_origins(buffer).values() if segment_id}
-    if not (excluded_ids := agent.create_reader().find_excluded(segment_ids)):
+    if not (excluded_ids := agent.create_reader().find_excluded(segment_ids, may_be_incomplete=True)):
         return
     steps = (np.arange(buffer.pos - buffer.size(), buffer.pos) % buffer.buffer_size).tolist()  # Oldest first.
     origins = _find_origins(buffer, steps)

@@ -48,13 +48,16 @@ class Reader:
         delivery = self._connection.call(request)
         return self._connection.retry(lambda: self._read_delivery(delivery))
 
-    def find_excluded(self, segment_ids: Iterable[str]) -> set[str]:
-        """Return those of `segment_ids` that are pruned, or that this reader's agent has rejected."""
+    def find_excluded(self, segment_ids: Iterable[str], *, may_be_incomplete: bool = False) -> set[str]:
+        """Return those of `segment_ids` that are pruned, or that this reader's agent has rejected.
+
+        With `may_be_incomplete`, a site that restarted offline returns those that its disk records, instead of waiting.
+        """
         # A buffer may also hold rows under a key of the learner's own, which no prune can name.
         remaining_ids = filter(is_segment_id, {segment_ids} if isinstance(segment_ids, str) else set(segment_ids))
         excluded_ids: set[str] = set()
         while batch := list(itertools.islice(remaining_ids, LOOKUP_BATCH_SIZE)):
-            excluded_ids.update(self._connection.call(FindExcluded(batch, self._agent_name)))
+            excluded_ids.update(self._connection.call(FindExcluded(batch, self._agent_name, may_be_incomplete)))
         return excluded_ids
 
     def sample_segments(

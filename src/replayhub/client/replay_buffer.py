@@ -144,7 +144,8 @@ class ReplayBuffer:
 
     def remove_pruned(self, agent: Agent) -> None:
         """Remove what is pruned, or was rejected by `agent`. Call it after adding a round's segments."""
-        self.remove_segments(agent.create_reader().find_excluded(entry.segment_id for entry in self._list_entries()))
+        segment_ids = [entry.segment_id for entry in self._list_entries()]
+        self.remove_segments(agent.create_reader().find_excluded(segment_ids, may_be_incomplete=True))
 
     def sample_rows(self, count: int, seed: Seed = None) -> ReplaySample:
         """Sample with replacement: by default a uniform task, then a uniform site of that task, then a uniform row."""

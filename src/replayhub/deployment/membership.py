@@ -9,6 +9,7 @@ import msgspec
 
 from replayhub.catalog.settings import HUB_BOOTSTRAP_TYPES, Credential, HubMember, Settings
 from replayhub.client.connection import Deadline
+from replayhub.client.health import describe_unanswered_hubs
 from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import reserve_version
 from replayhub.config_files import read_text
@@ -134,6 +135,7 @@ def remove_hub(
     cancellation_count = client.settings.get_all(HubMember)[request.name].cancellation_count
     _send_change(client, request, show_progress)
     name, deadline, previous_bytes = request.name, Deadline(timeout_seconds), None
+    cause = ""
     # R13: unless the hub is declared dead, a peer removes it only once it has no replica and two members hold its
     # records. So the removal, and not a count of zero replicas, is the evidence that it may be stopped.
     while not is_removed(client, name):
@@ -142,13 +144,14 @@ def remove_hub(
             raise ConflictError(f"{name} stays a member, because {member.actor} cancelled its drain: {member.reason}.")
         if not deadline.remaining_seconds:
             raise WaitTimeoutError(
-                f"{name} made no progress for {timeout_seconds:g} s, and is still leaving. Keep it running, check "
+                f"{name} made no progress for {timeout_seconds:g} s, and is still leaving.{cause} Keep it running, check "
                 "'replayhub status' for hubs that are full or down, and run this command again, "
                 f"or 'replayhub hub cancel-drain {name}'."
             )
         if not request.is_dead and (status := _find_status(client, name)):
             remainder = f"{format_count(status.replica_count, 'replica')} ({format_size(status.replica_bytes)})"
-            show_progress(f"Draining {name}: {remainder} left")
+            cause = f" {describe_unanswered_hubs(status)}" if status.unanswered_hubs else ""
+            show_progress(f"Draining {name}: {remainder} left{'.' if cause else ''}{cause}")
             if status.replica_bytes != previous_bytes:
                 deadline, previous_bytes = Deadline(timeout_seconds), status.replica_bytes
         time.sleep(DRAIN_POLL_SECONDS)

@@ -148,6 +148,8 @@ class DiskGossip:
         return DiskEvidence(states, inquiries, link.is_up)
 
     def _merge_evidence(self, evidence: DiskEvidence) -> None:
+        for name, states in evidence.copies.items():
+            self.states.copies.restore_states(name, states)
         for name, state in evidence.states.items():
             self.states.copies.add_state(name, state)
         for inquiry in evidence.inquiries:

@@ -33,6 +33,8 @@ class ReaderRequests:
         return [create_delivery(self._node.cache, SegmentEntry.from_add(add)) for add in adds]
 
     async def handle_find_excluded(self, _principal: Principal, request: FindExcluded) -> list[str]:
+        if not request.may_be_incomplete:
+            self._node.check_ready()
         rejected_ids = self._get_rejected_ids(request.agent).intersection(request.ids)
         return sorted(rejected_ids.union(self._node.catalog.look_up(request.ids).prunes))
 

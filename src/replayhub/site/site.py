@@ -122,7 +122,7 @@ class Site(Node):
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.AcknowledgeLosses: Route(AGENTS, self.outbox.handle_acknowledge_losses),
             safety.RemoveAgent: Route(AGENTS, self._handle_remove_agent),
-            reader.FindExcluded: Route(AGENTS, reader_requests.handle_find_excluded),
+            reader.FindExcluded: self._create_offline_route(reader_requests.handle_find_excluded),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
             reader.SampleSegments: Route(AGENTS, reader_requests.handle_sample),
             status.ListSegments: Route(AGENTS, self._handle_list_segments),
