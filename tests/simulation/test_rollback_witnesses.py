@@ -147,6 +147,7 @@ def test_dead_hub_with_the_last_copy_is_not_removed_after_its_partner_is_rolled_
             machine.crash()
         restored.replace_disk(restored.backup)
         restored.disk.is_stale = False  # A snapshot of the whole machine leaves no local trace.
+        world.oracle.undetected_rollback_names.add(restored.name)
         for hub in (uninformed, restored):
             hub.start()
         await asyncio.sleep(10)

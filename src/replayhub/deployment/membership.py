@@ -144,8 +144,8 @@ def remove_hub(
             raise ConflictError(f"{name} stays a member, because {member.actor} cancelled its drain: {member.reason}.")
         if not deadline.remaining_seconds:
             raise WaitTimeoutError(
-                f"{name} made no progress for {timeout_seconds:g} s, and is still leaving.{cause} Keep it running, check "
-                "'replayhub status' for hubs that are full or down, and run this command again, "
+                f"{name} made no progress for {timeout_seconds:g} s, and is still leaving.{cause} Keep it running, "
+                "check 'replayhub status' for hubs that are full or down, and run this command again, "
                 f"or 'replayhub hub cancel-drain {name}'."
             )
         if not request.is_dead and (status := _find_status(client, name)):
