@@ -6,7 +6,7 @@ from replayhub import ReplayHubError
 from replayhub.client.network import NetworkClient
 from replayhub.client.unlisted_uploads import find_unlisted_uploads
 from replayhub.transport.messages.base import Upload
-from tests.harness import create_segment, wait_until
+from tests.harness import create_segment, publish_saved, wait_until
 
 
 def store_unlisted_replicas(network):
@@ -77,3 +77,15 @@ def test_recall_prunes_or_names_an_interrupted_upload_that_no_schema_refuses(sta
     uploads = find_unlisted_uploads(client, client.connect_to_hub("hub-1"), ["site-1"])
 
     assert uploads.segment_ids.union(network.hubs[0].list_segment_ids()) == {segment.id}
+
+
+def test_prune_without_a_site_names_the_matching_uploads_that_a_schema_refuses(start_network):
+    network = start_network(2, 1)
+    publish_saved(network.open_agent("writer"), task="liver")
+    publish_saved(network.open_agent("other"), task="brain")
+    segment = store_unlisted_replicas(network)
+
+    for selector in ("--task=liver", "--agent=writer", "--since=2020-01-01"):
+        assert segment.id in network.run_admin_cli("prune", "--dry-run", selector, expected_exit_code=1).stderr
+    for selector in ("--task=brain", "--agent=other", "--older-than=1d"):
+        network.run_admin_cli("prune", "--dry-run", selector)

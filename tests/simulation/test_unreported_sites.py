@@ -2,18 +2,23 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from replayhub.client.health import collect_status
 from replayhub.monitoring.status_metrics import generate_samples
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, GetStatus
 
+GRACE_PERIOD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="DO7: a missing report passes for 5 min")
 
-def test_status_names_a_site_that_cannot_finish_its_recovery(world, monkeypatch):
+
+@pytest.mark.parametrize("wait_seconds", [MAX_REPORT_AGE_SECONDS + 60, pytest.param(60, marks=GRACE_PERIOD)])
+def test_status_names_a_site_that_cannot_finish_its_recovery(world, monkeypatch, wait_seconds):
     site, hub_node = world.site, world.hubs[0].node
     world.reissue_site_token()
     world.network.refused_pairs.update((site.name, hub.name) for hub in world.hubs[1:])
     site.replace_disk()
     site.start()
-    world.advance_time(MAX_REPORT_AGE_SECONDS + 60)
+    world.advance_time(wait_seconds)
     statuses = {hub.name: world.call_node(hub, GetStatus()) for hub in world.hubs}
     client = SimpleNamespace(
         fetch_statuses=lambda: (statuses, {}), site_status=None, settings=hub_node.catalog.settings

@@ -361,6 +361,10 @@ class Settings:
     def list_removed_hub_names(self) -> list[str]:
         return sorted(name for name, member in self.get_all(HubMember).items() if member.state == "removed")
 
+    def list_abandoned_hub_names(self) -> list[str]:
+        """R13: only a removal with `successors` proved that the members have all records of the removed hub."""
+        return [name for name in self.list_removed_hub_names() if not self.get_all(HubMember)[name].successors]
+
     def get_access_state(self, site_name: str) -> AccessState:
         access = self.get(SiteAccess, site_name)
         return access.state if access else "active"

@@ -18,10 +18,11 @@ from replayhub.client.pruning import (
     PrunePreview,
     SegmentIdSet,
     catch_up_catalog,
+    check_abandoned_segments,
     wait_for_propagation,
 )
 from replayhub.client.selectors import check_names, iterate_hub_names
-from replayhub.client.unlisted_uploads import find_unlisted_uploads
+from replayhub.client.unlisted_uploads import find_refused_uploads, find_unlisted_uploads
 from replayhub.errors import ConflictError, NotFoundError, UnavailableError
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.admin import Propagation, RecordPruneSelectors
@@ -100,6 +101,8 @@ def command(
         else:
             if sites and not min_age_seconds:  # An unlisted upload has no age yet. A later run selects it.
                 unlisted_uploads = find_unlisted_uploads(client, hub, sites)
+            elif not min_age_seconds:
+                unlisted_uploads = find_refused_uploads(client, segment_filter)
             incompleteness = catch_up_catalog(hub)
             plan.select_matches(segment_filter, explicit_ids)
             if since is not None or until is not None:  # A later run of --older-than alone selects them.
@@ -136,6 +139,8 @@ def command(
         )
     if unlisted_uploads:
         unlisted_uploads.check_selected(plan)
+    if segment_filter != SegmentFilter():
+        check_abandoned_segments(client, segment_filter)
 
 
 def _read_ids(arguments: Iterable[str], lines: Iterable[str]) -> Iterator[str]:

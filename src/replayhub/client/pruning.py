@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import cast
@@ -13,10 +14,11 @@ from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient
-from replayhub.errors import NotFoundError, UnavailableError
+from replayhub.errors import ConflictError, NotFoundError, UnavailableError
 from replayhub.transport.messages.admin import (
     CatchUpCatalog,
     GetPrunePropagation,
+    ListAbandonedSegments,
     LookUpSegments,
     Propagation,
     PruneSegments,
@@ -129,6 +131,24 @@ def catch_up_catalog(hub: HubConnection) -> str | None:
     if names:
         return f"these hubs are down, not ready or cut off from {hub.name}: {', '.join(names)}. Reconnect them"
     return None
+
+
+def check_abandoned_segments(client: NetworkClient, segment_filter: SegmentFilter) -> None:
+    """Raise ConflictError if a site may deliver a match of `segment_filter` whose add only removed hubs stored."""
+    if not client.settings.list_abandoned_hub_names():
+        return
+    request = ListAbandonedSegments(segment_filter)
+    results, _ = run_for_each(client.urls, lambda name: client.probe_hub(name, request), math.inf)
+    if segment_ids := sorted({segment_id for result in results.values() for segment_id in result.ids}):
+        raise ConflictError(
+            "Sites still deliver matching segments that only removed hubs listed. To recall them, prune these IDs, "
+            f"and run the command again: {' '.join(segment_ids)}"
+        )
+    if site_names := sorted({name for result in results.values() for name in result.truncated_sites}):
+        raise ConflictError(
+            f"Further segments that only removed hubs listed may match at {', '.join(site_names)}. Run 'replayhub hub "
+            "import' for those hubs, or run 'replayhub list' at these sites and prune the matches by ID."
+        )
 
 
 def wait_for_propagation(client: NetworkClient, hub_name: str) -> Propagation:

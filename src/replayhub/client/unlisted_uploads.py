@@ -10,8 +10,9 @@ from replayhub.client.fan_out import run_for_each
 from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.client.pruning import SegmentIdSet
 from replayhub.errors import ConflictError, UnavailableError
-from replayhub.transport.messages.admin import ListUnlistedReplicas, LookUpSegments
+from replayhub.transport.messages.admin import ListRefusedReplicas, ListUnlistedReplicas, LookUpSegments
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
+from replayhub.transport.messages.status import SegmentFilter
 
 UPLOAD_COMPLETION_TIMEOUT_SECONDS = 3.0
 
@@ -31,7 +32,7 @@ class UnlistedUploads:
             )
         if omitted_ids := sorted(item for item in self.segment_ids if item not in selected_ids):
             raise ConflictError(
-                "Hubs also keep unlisted uploads of the selected sites, which no selector matches and which can be "
+                "Hubs also keep unlisted uploads that may match, which were not selected and which can be "
                 f"listed later. To recall them, prune these IDs, and run the command again: {' '.join(omitted_ids)}"
             )
         if self.is_truncated:
@@ -51,3 +52,11 @@ def find_unlisted_uploads(client: NetworkClient, hub: HubConnection, site_names:
             segment_ids.difference_update(lookup.pruned_ids, (entry.id for entry in lookup.live))
     is_truncated = any(len(result) >= MAX_BATCH_ID_COUNT for result in results.values())
     return UnlistedUploads(segment_ids, list(errors), is_truncated)
+
+
+def find_refused_uploads(client: NetworkClient, segment_filter: SegmentFilter) -> UnlistedUploads:
+    """Unlike a site's recall, this needs no answer from every hub: repair keeps two copies of a refused upload."""
+    request = ListRefusedReplicas(segment_filter)
+    results, _ = run_for_each(client.urls, lambda name: client.probe_hub(name, request), math.inf)
+    segment_ids = {segment_id for result in results.values() for segment_id in result}
+    return UnlistedUploads(segment_ids, [], len(segment_ids) >= MAX_BATCH_ID_COUNT)

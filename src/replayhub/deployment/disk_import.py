@@ -15,12 +15,13 @@ from replayhub.catalog.view import CatalogView, Lookup, select_publications
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, catch_up_catalog
 from replayhub.concurrency import run_in_thread
+from replayhub.deployment.abandoned_settings import find_abandoned_commands
 from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError, InvalidRequestError, SegmentPrunedError, UnavailableError
 from replayhub.names import REPAIR_AGENT, is_segment_id
 from replayhub.segment.verifier import SegmentVerifier
-from replayhub.store.volume import SHARDS
+from replayhub.store.volume import QUARANTINE, SHARDS
 from replayhub.transport.messages.admin import ListPruneSelectors, LookUpSegments, PruneSegments, VerifyCopies
 from replayhub.transport.messages.base import Upload, normalize_reason
 from replayhub.transport.messages.status import SegmentFilter
@@ -32,7 +33,7 @@ class ImportResult(msgspec.Struct):
     pruned_count: int = 0
     unsaved_count: int = 0  # No catalog lists them. Each is also in `errors`.
     applied_prune_count: int = 0  # IDs that only the disk's catalog had pruned.
-    errors: dict[str, str] = {}  # By segment ID, or by the path of an unreadable directory or catalog.
+    errors: dict[str, str] = {}  # By segment ID, unreadable path, or command of an abandoned change.
 
 
 def import_segments(
@@ -60,6 +61,11 @@ def import_segments(
         for batch in file_ids.iterate_batches():
             importer.import_batch(batch, excluded_sites)
         importer.report_missing_files(file_ids)
+    for command in find_abandoned_commands(client.settings, disk_settings):
+        # Nothing authenticates a removed hub's disk, so only the operator changes access and schemas.
+        importer.result.errors[command] = (
+            "Only the disk's catalog has this change, so it is not in effect. Repeat it, or make another in its place."
+        )
     return importer.result
 
 
@@ -116,7 +122,7 @@ class _Importer:
             self.result.errors.setdefault(str(self._catalog_path), message)
 
     def iterate_file_ids(self) -> Iterator[str]:
-        for shard in [path for path in self._path.iterdir() if path.name in SHARDS]:
+        for shard in [path for path in self._path.iterdir() if path.name in (*SHARDS, QUARANTINE)]:
             try:
                 yield from (path.name for path in shard.iterdir() if is_segment_id(path.name))
             except OSError as error:
@@ -247,7 +253,9 @@ class _Importer:
     def _upload_file(self, upload: Upload) -> None:
         connection = self._hub.connection
         try:
-            content = (self._path / upload.id[:2] / upload.id).read_bytes()
+            path = self._path / upload.id[:2] / upload.id
+            # An earlier release quarantined intact files after read errors.
+            content = (path if path.exists() else self._path / QUARANTINE / upload.id).read_bytes()
             verifier = SegmentVerifier(upload.id, upload.size)
             verifier.update(content)
             verifier.finish()

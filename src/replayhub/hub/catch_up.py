@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from replayhub.catalog.settings import HubMember
 from replayhub.catalog.vectors import covers
 from replayhub.hub.removal_syncs import list_synced_removals
 from replayhub.node.base import Node
@@ -43,6 +42,5 @@ async def catch_up_with_members(node: Node, may_skip: Callable[[str], bool]) -> 
 
 def _may_hold_only_copies(node: Node, hub_name: str) -> bool:
     """Return whether `hub_name` may hold records whose other copy was on a hub that was removed without a check."""
-    members = node.catalog.settings.get_all(HubMember).values()
-    abandoned_names = {member.name for member in members if member.state == "removed" and not member.successors}
+    abandoned_names = set(node.catalog.settings.list_abandoned_hub_names())
     return not abandoned_names.issubset(list_synced_removals(node.catalog, hub_name))

@@ -130,7 +130,7 @@ class Hub(Node):
         schemas = SchemaRequests(self.author)
         credentials = self.access = AccessRequests(self, self.author)
         catalog = CatalogRequests(self, self.author, self.sync)
-        recalls = RecallRequests(self.catalog, self.author, self.replicas.index)
+        recalls = RecallRequests(self, self.author, self.replicas.index, self.reports)
         return {
             sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
             sync.Sync: Route(HUBS + SITES, self.sync.handle_sync, needs_readiness=False),
@@ -159,6 +159,8 @@ class Hub(Node):
             admin.CatchUpCatalog: Route(OPERATORS, catalog.handle_catch_up),
             admin.PruneSegments: Route(OPERATORS, catalog.handle_prune),
             admin.ListUnlistedReplicas: Route(OPERATORS, recalls.handle_list_unlisted),
+            admin.ListRefusedReplicas: Route(OPERATORS, recalls.handle_list_refused),
+            admin.ListAbandonedSegments: Route(OPERATORS, recalls.handle_list_abandoned),
             admin.RecordPruneSelectors: Route(OPERATORS, recalls.handle_record_selectors),
             admin.ListPruneSelectors: Route(OPERATORS, recalls.handle_list_selectors),
             admin.GetPrunePropagation: Route(OPERATORS, catalog.handle_get_propagation),

@@ -1,39 +1,82 @@
 """Requests about the segments that a prune by selectors cannot select, because no member lists them."""
 
 import asyncio
+from collections.abc import AsyncIterator, Iterable
 
 import msgspec
 from blake3 import blake3
 
-from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.settings import HubMember, PruneSelectors
+from replayhub.catalog.settings import Credential, PruneSelectors
+from replayhub.errors import SchemaMismatchError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.replica_index import ReplicaIndex
+from replayhub.hub.replica_index import Replica, ReplicaIndex
+from replayhub.hub.site_reports import SiteReports
+from replayhub.node.base import Node
+from replayhub.node.schemas import check_schema
 from replayhub.store.volume import SHARDS
-from replayhub.transport.messages.admin import ListPruneSelectors, ListUnlistedReplicas, RecordPruneSelectors
+from replayhub.transport.messages.admin import (
+    AbandonedSegments,
+    ListAbandonedSegments,
+    ListPruneSelectors,
+    ListRefusedReplicas,
+    ListUnlistedReplicas,
+    RecordPruneSelectors,
+)
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Empty
+from replayhub.transport.messages.replication import MAX_ABANDONED_ADD_COUNT
+from replayhub.transport.messages.status import SegmentFilter
 from replayhub.transport.service import Principal
 
 
 class RecallRequests:
-    def __init__(self, catalog: Catalog, author: RecordAuthor, index: ReplicaIndex) -> None:
-        self._catalog = catalog
+    def __init__(self, node: Node, author: RecordAuthor, index: ReplicaIndex, reports: SiteReports) -> None:
+        self._catalog = node.catalog
+        self._files = node.durable_files
         self._author = author
         self._index = index
+        self._reports = reports
+
+    def _exclude_known(self, segment_ids: list[str]) -> list[str]:
+        known = self._catalog.look_up(segment_ids)
+        return [item for item in segment_ids if item not in known.adds and item not in known.prunes]
+
+    async def _iterate_unlisted(self, site_names: Iterable[str]) -> AsyncIterator[Replica]:
+        for shard in SHARDS:
+            if due_ids := self._index.list_due_ids(shard, site_names):  # A replica stays due until it is listed.
+                for replica in self._index.get_replicas(self._exclude_known(due_ids)):
+                    yield replica
+            await asyncio.sleep(0)
 
     async def handle_list_unlisted(self, _principal: Principal, request: ListUnlistedReplicas) -> list[str]:
-        unlisted_ids: list[str] = []
-        for shard in SHARDS:
-            if due_ids := self._index.list_due_ids(shard, request.sites):  # A replica stays due until it is listed.
-                known = self._catalog.look_up(due_ids)
-                unlisted_ids += [item for item in due_ids if item not in known.adds and item not in known.prunes]
-            await asyncio.sleep(0)
-        return unlisted_ids[:MAX_BATCH_ID_COUNT]
+        return [replica.id async for replica in self._iterate_unlisted(request.sites)][:MAX_BATCH_ID_COUNT]
+
+    async def handle_list_refused(self, _principal: Principal, request: ListRefusedReplicas) -> list[str]:
+        replicas = self._iterate_unlisted(request.filter.sites or list(self._catalog.settings.get_all(Credential)))
+        return [item.id async for item in replicas if await self._is_refused(item, request.filter)][:MAX_BATCH_ID_COUNT]
+
+    async def _is_refused(self, replica: Replica, segment_filter: SegmentFilter) -> bool:
+        if segment_filter.agents and replica.agent not in segment_filter.agents:
+            return False
+        header = await self._files.run_blocking(lambda: self._files.read_header(replica.id))
+        if header is None:
+            return not self._files.is_absent(replica.id)  # An unreadable file may match.
+        try:
+            check_schema(self._catalog.settings, header)
+        except SchemaMismatchError:
+            return not segment_filter.tasks or header.task in segment_filter.tasks
+        return False
+
+    async def handle_list_abandoned(self, _principal: Principal, request: ListAbandonedSegments) -> AbandonedSegments:
+        segment_ids: set[str] = set()
+        truncated_sites = []
+        for name, adds in self._reports.get_abandoned_adds().items():
+            segment_ids.update(self._exclude_known([add.id for add in adds if request.filter.matches(add)]))
+            if len(adds) == MAX_ABANDONED_ADD_COUNT and self._catalog.settings.get_access_state(name) != "revoked":
+                truncated_sites.append(name)
+        return AbandonedSegments(sorted(segment_ids), truncated_sites)
 
     async def handle_record_selectors(self, principal: Principal, request: RecordPruneSelectors) -> Empty:
-        members = self._catalog.settings.get_all(HubMember).values()
-        # R13: a removal with `successors` proved that the members have all records of that hub.
-        if any(member.state == "removed" and not member.successors for member in members):
+        if self._catalog.settings.list_abandoned_hub_names():
             selectors = PruneSelectors(
                 name=blake3(msgspec.msgpack.encode(request.filter)).hexdigest(16),
                 tasks=request.filter.tasks,

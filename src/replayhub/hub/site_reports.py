@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from replayhub.catalog.database import Transaction
 from replayhub.catalog.dot_sets import DotSet
+from replayhub.catalog.records import Add
 from replayhub.catalog.settings import Credential, SiteRegistration
 from replayhub.concurrency import KeyedLock, get_time
 from replayhub.errors import ConflictError, LimitExceededError, PermissionDeniedError
@@ -50,12 +51,23 @@ class _Summary(NamedTuple):
     learned: LearnedSets
     site_time: float | None
     agent_names: list[str]  # Of this report and all earlier ones, oldest first. So a forged report removes none.
+    abandoned_adds: list[Add]
 
 
 def _summarize_report(report: _StoredReport, time: float) -> _Summary:
     status = report.status.limit_reasons()
     names = list(dict.fromkeys([*report.known_agent_names, *report.committed_cursors]))
-    return _Summary(status, time, report.root_hash, report.version, report.disk, LearnedSets(), report.time, names)
+    return _Summary(
+        status,
+        time,
+        report.root_hash,
+        report.version,
+        report.disk,
+        LearnedSets(),
+        report.time,
+        names,
+        report.abandoned_adds,
+    )
 
 
 def list_trusted_root_hashes(credential: Credential) -> tuple[str, ...]:
@@ -130,6 +142,9 @@ class SiteReports:
 
     def list_sites(self) -> list[ReportedSite]:
         return [ReportedSite(item.status, item.time, item.site_time) for item in self._list_valid_summaries()]
+
+    def get_abandoned_adds(self) -> dict[str, list[Add]]:
+        return {summary.status.name: summary.abandoned_adds for summary in self._list_valid_summaries()}
 
     def get_unreported_seconds(self, connected_names: Container[str]) -> dict[str, float]:
         """A site that is not ready sends no report. Omit sites that have neither registered nor connected yet."""

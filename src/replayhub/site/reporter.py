@@ -9,6 +9,7 @@ from replayhub.concurrency import gather_all, get_time
 from replayhub.errors import ConflictError, ReplayHubError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
+from replayhub.site.abandoned_adds import AbandonedAdds
 from replayhub.site.agent_tokens import AgentTokens
 from replayhub.site.cursors import CursorStore
 from replayhub.site.repeats import RepeatedPublications
@@ -48,6 +49,7 @@ class Reporter:
         self._last_urgent_state: object = None
         self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
         self._exporter = CursorExporter(node.catalog, repeats)
+        self._abandoned = AbandonedAdds(node)
         self._export_lock = asyncio.Lock()
         self._omitted_names: list[str] = []
         self._errors: dict[str, str] = {}  # Why the latest report was not stored, by hub name.
@@ -65,13 +67,15 @@ class Reporter:
             return
         # A new agent session may have loaded a smaller cursor, and a replaced token must outlast a restore.
         agent_sessions = [cursor.session and cursor.session.id for cursor in self._cursors.by_agent.values()]
-        urgent_state = agent_sessions, self._tokens.revoked_hashes, self.get_mirror_error()
+        abandoned_hubs = node.catalog.settings.list_abandoned_hub_names()
+        urgent_state = agent_sessions, self._tokens.revoked_hashes, self.get_mirror_error(), abandoned_hubs
         is_busy = node.database.commit_count != self._last_commit_count
         is_due = get_time() - self._last_time >= (BUSY_INTERVAL_SECONDS if is_busy else IDLE_INTERVAL_SECONDS)
         if is_due or urgent_state != self._last_urgent_state:
             self._last_time, self._last_commit_count = get_time(), node.database.commit_count
             self._last_urgent_state = urgent_state
             self._informed_sessions.clear()
+            await self._abandoned.refresh_adds()
         elif get_time() < self._retry_time:
             return
         # A link has a new session once its hub has restarted, which it may have done with an empty disk.
@@ -141,5 +145,6 @@ class Reporter:
             rejected,
             node.environment.get_wall_time(),
             removed_agents={name: next(iter(ids), None) for name, ids in removals.items()},
+            abandoned_adds=self._abandoned.adds,
             histories=export_histories(cursors, removals),
         )

@@ -7,8 +7,8 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Collection, Container, Iterable
 
 from replayhub.concurrency import BlockingRunner, TimedRunner, get_time
-from replayhub.errors import InvalidRequestError, StorageFullError, UnavailableError
-from replayhub.segment.header import SegmentHeader
+from replayhub.errors import InvalidRequestError, ReplayHubError, StorageFullError, UnavailableError
+from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT
 from replayhub.store.chunks import read_chunk
@@ -103,6 +103,14 @@ class SegmentFiles:
             return None
         finally:
             file.close()
+
+    def read_header(self, segment_id: str) -> SegmentHeader | None:
+        """Block to read the unverified header of a file. Return None if it is missing, unreadable or invalid."""
+        with contextlib.suppress(ReplayHubError):
+            if file := self.volume.open_file(segment_id):
+                with contextlib.closing(file):
+                    return decode_header(bytes(file.read(0, MAX_HEADER_BYTES)))
+        return None
 
     def get_size(self, segment_id: str) -> int | None:
         """Return the size of a file, or None if it is missing. Raise DiskError if it cannot be opened."""

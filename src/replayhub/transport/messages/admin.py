@@ -48,6 +48,23 @@ class ListUnlistedReplicas(Request[list[str]]):
     sites: Names
 
 
+class ListRefusedReplicas(Request[list[str]]):
+    """Like `ListUnlistedReplicas`, for the uploads that a schema refuses and that match the names in `filter`."""
+
+    filter: SegmentFilter
+
+
+class AbandonedSegments(msgspec.Struct):
+    ids: list[str]
+    truncated_sites: list[str]  # These may list more than their reports name.
+
+
+class ListAbandonedSegments(Request[AbandonedSegments]):
+    """Asks for the matches of `filter` that sites report as listed, and that this hub neither lists nor prunes."""
+
+    filter: SegmentFilter
+
+
 class Propagation(msgspec.Struct):
     lagging_hubs: list[str]
     lagging_sites: list[str]

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from replayhub.catalog.records import Add
 from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, SegmentIds, Upload
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus, Timestamp
@@ -83,6 +84,7 @@ class RegisterSite(Request[Empty]):
     disk_generation: Count
 
 
+MAX_ABANDONED_ADD_COUNT = 256
 MAX_DISCARD_COUNT = 10_000
 MAX_REVOKED_TOKEN_COUNT = 10_000
 MAX_FENCED_SESSION_COUNT = 16  # Of one agent.
@@ -126,6 +128,7 @@ class SiteReport(msgspec.Struct):
     removed_agents: Annotated[dict[Name, Name | None], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}
     histories: Annotated[dict[Name, AgentHistory], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}
     known_agent_names: list[Name] = []  # Set by the hub: the agents of every report that it has stored, void ones too.
+    abandoned_adds: Annotated[list[Add], msgspec.Meta(max_length=MAX_ABANDONED_ADD_COUNT)] = []  # No hub had them.
 
     @property
     def version(self) -> tuple[int, int]:

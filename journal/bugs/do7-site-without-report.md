@@ -1,0 +1,10 @@
+# DO7: A site without a valid report passes the checks
+
+- **Found by:** a model tester, on real processes. A model wrote the fix.
+- **Symptom:** after both hubs were rebuilt in turn, or after `site reissue`, `status --check` exited with 0 although
+  the site had lost a segment. No metric named the site.
+- **Cause:** the checks and metrics covered only sites with a report.
+- **Fix:** that of OT11: the site has a `report_age_seconds` series at once, and fails `status --check` after 5 minutes.
+- **Open:** the check passes during those 5 minutes. A shorter delay was not tried.
+- **Test:** `tests/simulation/test_unreported_sites.py`.
+- **Cost:** that of OT11.

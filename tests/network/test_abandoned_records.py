@@ -1,0 +1,73 @@
+"""Commands name the segments and settings whose records only removed hubs stored."""
+
+import pytest
+
+from replayhub.transport.messages.admin import RemoveHub
+from tests.harness import publish_saved, wait_until
+from tests.network.test_removal_safety import import_directory, wait_for_links
+
+
+@pytest.fixture
+def network(start_network):
+    """Only hub-3 and hub-4 are running."""
+    network = start_network(4, 1)
+    network.wait_until_listed(publish_saved(network.open_agent("earlier")))
+    for hub in network.hubs[:2]:
+        hub.kill()
+    wait_for_links(network.hubs[2:], 1)
+    return network
+
+
+def abandon_running_hubs(network):
+    for hub in network.hubs[2:]:
+        hub.kill()
+    for hub in network.hubs[:2]:
+        hub.start()
+    wait_until(lambda: all(hub.get_status().state == "ready" for hub in network.hubs[:2]))
+    for hub in network.hubs[2:]:
+        network.hubs[0].channel.call(RemoveHub(hub.name, is_dead=True, abandon_last_copies=True))
+
+
+def test_recall_names_the_segments_that_only_a_site_lists(network):
+    [segment_id] = publish_saved(network.open_agent("writer"))
+    wait_until(lambda: segment_id in network.sites[0].list_segment_ids())
+    abandon_running_hubs(network)
+    preview = "prune", "--dry-run", "--site=site-1"
+
+    wait_until(lambda: segment_id in network.run_admin_cli(*preview, expected_exit_code=None).stderr)
+    network.run_admin_cli(*preview, expected_exit_code=1)
+    network.run_admin_cli("prune", segment_id, "--reason=recall", "--yes")
+
+    wait_until(lambda: network.run_admin_cli(*preview, expected_exit_code=None).returncode == 0)
+    wait_until(lambda: segment_id not in network.sites[0].list_segment_ids())
+
+
+def test_import_fails_until_abandoned_changes_are_repeated(network, tmp_path):
+    (schema_path := tmp_path / "schema.toml").write_text('[columns]\nreward = { dtype = "uint8" }\n')
+    commands = {
+        "site reissue site-1": ["--yes"],
+        "site suspend site-1": [],
+        "schema set liver": [schema_path],
+        "schema policy required": [],
+    }
+
+    def run_commands():
+        for command, arguments in commands.items():
+            network.run_admin_cli(*command.split(), *arguments)
+
+    run_commands()
+    abandon_running_hubs(network)
+
+    assert list(import_directory(network, network.hubs[2], expected_exit_code=1)["errors"]) == list(commands)
+    run_commands()
+    assert import_directory(network, network.hubs[2])["errors"] == {}
+
+
+def test_import_reads_an_intact_quarantined_file(network):
+    [segment_id], hub = publish_saved(network.open_agent("writer")), network.hubs[2]
+    wait_until(lambda: segment_id in hub.list_segment_ids())
+    abandon_running_hubs(network)
+    hub.get_segment_path(segment_id).rename(hub.data_path / "segments/quarantine" / segment_id)
+
+    assert import_directory(network, hub, "--allow-site=site-1")["imported_count"] == 1
+    assert len(network.hubs[0].find_segment_files(segment_id, "segments")) == 1

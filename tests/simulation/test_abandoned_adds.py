@@ -1,0 +1,58 @@
+"""Sites report the segments whose adds only removed hubs stored."""
+
+import pytest
+
+from replayhub.transport.messages.admin import AbandonedSegments, ListAbandonedSegments, RemoveHub
+from replayhub.transport.messages.status import SegmentFilter
+
+pytestmark = pytest.mark.parametrize("world", [4], indirect=True)
+
+
+def abandon_segment(world, *, is_site_running=True):
+    upload = world.create_upload(0)
+    for hub in world.hubs[:2]:
+        hub.crash()
+    world.run_coroutine(world.publish_segment(upload))
+    world.run_coroutine(world.wait_until(lambda: upload.id in world.site.node.cache))
+    world.run_coroutine(world.wait_until(lambda: world.site.node.catalog.get_add(upload.id)))
+    if not is_site_running:
+        world.site.crash()
+    for hub in (removed_hubs := world.hubs[2:]):
+        world.destroy_machine(hub)
+    for hub in world.hubs[:2]:
+        hub.start()
+    world.advance_time(20)
+    for hub in removed_hubs:
+        world.call_node(world.hubs[0], RemoveHub(hub.name, is_dead=True, abandon_last_copies=True))
+    world.advance_time(5)
+    return upload
+
+
+def list_abandoned(world, **selectors):
+    return world.call_node(world.hubs[0], ListAbandonedSegments(SegmentFilter(**selectors)))
+
+
+def test_hub_names_the_matching_segments_after_its_restart_without_the_site(world):
+    upload = abandon_segment(world)
+    world.site.crash()
+    world.hubs[0].crash()
+    world.hubs[0].start()
+    world.advance_time(10)
+    assert list_abandoned(world, tasks=["liver"]) == AbandonedSegments([upload.id], [])
+    assert list_abandoned(world, tasks=["brain"]) == AbandonedSegments([], [])
+
+
+def test_truncated_report_is_named_until_its_segments_are_listed_again(world, monkeypatch):
+    for module in ("site.abandoned_adds", "hub.recall_requests"):
+        monkeypatch.setattr(f"replayhub.{module}.MAX_ABANDONED_ADD_COUNT", 1)
+    upload = abandon_segment(world)
+    assert list_abandoned(world, tasks=["brain"]) == AbandonedSegments([], [world.site.name])
+    world.run_coroutine(world.publish_segment(upload))
+    world.advance_time(15)
+    assert list_abandoned(world) == AbandonedSegments([], [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DO4: a site that is down since the removal reports none")
+def test_result_is_not_empty_while_the_only_site_that_lists_a_segment_is_down(world):
+    abandon_segment(world, is_site_running=False)
+    assert list_abandoned(world) != AbandonedSegments([], [])
