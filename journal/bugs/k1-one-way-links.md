@@ -11,5 +11,5 @@
   `issuer.key` files also hold the issuer's certificate; older directories take it from `tls.pem`.
 - **Tests:** `tests/simulation/test_one_way_links.py`; `test_trust.py` and `test_hub_signatures.py` in `tests/security/`.
 - **Cost:** optional fields in `sync`; both hubs need 0.2.0. A token alone still writes no setting or prune, but a removed
-  hub's token *with its `issuer.key`* now does so from any address, where it needed its own before
-  ([K12](k12-removed-hub-records.md)). A hub that can dial no peer still answers no client after a restart (R11).
+  hub's token *with its `issuer.key`* then did so from any address, which
+  [EH2](eh2-removed-hub-signature.md) restricts. A hub that can dial no peer still answers no client after a restart (R11).

@@ -26,6 +26,26 @@ def test_setting_that_a_hub_writes_after_its_removal_has_no_lasting_effect(world
     assert not world.call_node(world.site, ListSchemas()).is_required
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K12: a rolled-back hub has lost its copy of a removal")
+@pytest.mark.parametrize("world", [3], indirect=True)
+def test_rolled_back_hub_accepts_no_signature_of_a_removed_hub(world):
+    _, listener, removed_hub = world.hubs
+    removed_hub.crash()
+    listener.take_backup()
+    world.advance_time(10)
+    world.remove_hub(removed_hub)
+    listener.replace_disk(listener.backup)
+    listener.disk.is_stale = False  # A snapshot of the whole disk leaves no local evidence.
+    world.partition_machines([listener, removed_hub])
+    world.network.refused_pairs.add((listener.name, removed_hub.name))
+    listener.start()
+    removed_hub.start()
+    world.advance_time(10)
+    with contextlib.suppress(UnavailableError):
+        world.publish_setting(removed_hub, SchemaPolicy(name="policy", is_required=True))
+    assert listener.node.catalog.settings.get(SchemaPolicy, "policy") is None
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K14: a cut-off hub serves a removed hub")
 @pytest.mark.parametrize("world", [4], indirect=True)
 def test_removed_hub_reads_no_segment_from_an_uninformed_hub(world):

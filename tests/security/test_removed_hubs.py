@@ -2,13 +2,14 @@
 
 import pytest
 
-from replayhub.catalog.records import Dot, Kind, create_stream_id
+from replayhub.catalog.records import Dot, Kind, Prune, create_stream_id, pack_ids
 from replayhub.catalog.settings import SchemaPolicy
 from replayhub.catalog.vectors import VectorSummary
 from replayhub.errors import AuthenticationError, UnavailableError
 from replayhub.transport.messages.replication import ReadSmallReplicas
 from replayhub.transport.messages.safety import ListSchemas
 from replayhub.transport.messages.sync import GetRecords, Sync
+from tests.harness.scripted_world import list_segment_ids
 
 pytestmark = pytest.mark.parametrize("world", [4], indirect=True)
 
@@ -67,4 +68,33 @@ def test_starting_hub_takes_no_setting_from_a_removed_hub_that_answers_first(wor
     starting_hub.start()
     world.advance_time(60)
     assert starting_hub.node.is_ready
+    assert not world.call_node(world.site, ListSchemas()).is_required
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_dialled_by_informed_hub", [False, True])
+def test_removed_hub_that_no_hub_dials_writes_no_prune_or_setting(world, is_restarted, is_dialled_by_informed_hub):
+    segment_ids, (*informed_hubs, listener, removed_hub) = world.add_segments(2), world.hubs
+    removed_hub.crash()
+    world.partition_machines([listener, removed_hub])
+    world.network.refused_pairs |= {(listener.name, hub.name) for hub in world.hubs}
+    world.remove_hub(removed_hub)
+    world.advance_time(10)
+    if is_restarted:
+        listener.crash()
+        listener.start()
+    removed_hub.start()
+    world.advance_time(10)
+    prune = Prune(pack_ids(sorted(segment_ids)), "operator", "test", 0.0, (), ())
+    for kind, record in (Kind.PRUNE, prune), (Kind.SETTING, SchemaPolicy(name="policy", is_required=True)):
+        world.run_coroutine(removed_hub.node.catalog.append_records(create_stream_id(7, kind), [record]), removed_hub)
+    if is_dialled_by_informed_hub:
+        names = informed_hubs[0].name, listener.name
+        world.network.dropped_pairs -= {names, names[::-1]}
+    world.advance_time(20)
+    world.destroy_machine(removed_hub)
+    world.network.dropped_pairs.clear()
+    world.network.refused_pairs.clear()
+    world.advance_time(30)
+    assert list_segment_ids(world.site) == set(segment_ids)
     assert not world.call_node(world.site, ListSchemas()).is_required

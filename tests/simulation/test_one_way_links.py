@@ -34,3 +34,25 @@ def test_changes_take_effect_after_a_restart(world, restarted_indexes):
     world.publish_setting(dialler, SchemaPolicy(name="policy", is_required=True))
     world.advance_time(5)
     assert world.call_node(world.site, ListSchemas()).is_required
+
+
+@pytest.mark.parametrize(
+    ("world", "dialled_indexes"),
+    [
+        pytest.param(3, {0: [1, 2]}, id="single dialler"),
+        pytest.param(3, {0: [1]}, id="third hub unreachable"),
+        pytest.param(4, {0: [3], 1: [3]}, id="two diallers and one listener"),
+        pytest.param(5, {index: [(index + 1) % 5] for index in range(5)}, id="ring"),
+    ],
+    indirect=["world"],
+)
+def test_prune_reaches_every_connected_hub_after_a_restart(world, dialled_indexes):
+    segment_ids, hubs = world.add_segments(1), world.hubs
+    open_pairs = {(hubs[index], hubs[other]) for index, others in dialled_indexes.items() for other in others}
+    for hub in hubs:
+        world.network.refused_pairs |= {(hub.name, other.name) for other in hubs if (hub, other) not in open_pairs}
+        hub.crash()
+        hub.start()
+    world.advance_time(15)
+    world.apply_prune(segment_ids)
+    assert not any(list_segment_ids(hub) for pair in open_pairs for hub in pair)

@@ -1,5 +1,6 @@
 """What a hub believes of a peer beyond its token, which may belong to a hub whose removal has not arrived yet."""
 
+import math
 from collections import defaultdict
 
 import msgspec
@@ -12,6 +13,7 @@ from replayhub.transport.messages.sync import HubSignature, Sync
 
 FIRST_RESPONSES_TIMEOUT_SECONDS = 1.0
 MAX_PROCESS_COUNT = 16
+REMOVAL_REPORT_LIFETIME_SECONDS = 5.0
 
 
 def _encode_challenge(sender_name: str, receiver_name: str, session: int) -> bytes:
@@ -29,6 +31,7 @@ class PeerTrust:
         self._links = links
         self._signer = signer
         self._reported_removals: dict[HubLink, list[str]] = {}
+        self._pushed_removals: dict[HubLink, tuple[float, list[str]]] = {}  # The expiry time, and `Sync.removed_hubs`.
         self._first_responses_deadline: float | None = None
         # For each recent process that polled as a member, the `exchange_count` of the link at its first poll.
         self._first_polls: defaultdict[HubLink, dict[int, int]] = defaultdict(dict)
@@ -51,7 +54,33 @@ class PeerTrust:
     def sign_session(self, link: HubLink) -> HubSignature | None:
         return self._signer.sign_message(_encode_challenge(self._own_name, link.name, link.remote_session))
 
-    def is_verified(self, link: HubLink, request: Sync) -> bool:
+    def verify_sender(self, link: HubLink, request: Sync, *, is_recovering: bool) -> bool:
+        """Store the removals that `request` reports, and return whether its sender may supply settings and prunes.
+
+        S11: a removed hub keeps its key, so a signature also needs evidence of membership. Two hubs store a confirmed
+        removal. Unless this hub is one, any set of all other members but one includes one of them. If this hub
+        `is_recovering`, it may have lost its own copy, and needs them all.
+        """
+        if not self._holds_key(link, request):
+            return False
+        self._pushed_removals[link] = get_time() + REMOVAL_REPORT_LIFETIME_SECONDS, request.removed_hubs
+        if repeats_nonce(link, request):
+            return True
+        reports = [self._get_recent_removals(other) for other in self._links if other is not link]
+        is_removed = any(link.name in names for names in reports if names)
+        return not is_removed and reports.count(None) <= (0 if is_recovering else 1)
+
+    def _get_recent_removals(self, link: HubLink) -> list[str] | None:
+        """Return the hubs that a peer has recently reported as removed, whichever side dialled, or None if unknown."""
+        if link.state is None or link.state.is_recovering:
+            return None
+        age_seconds = math.inf if link.last_success_time is None else get_time() - link.last_success_time
+        if link.is_up and link.completed_sync and age_seconds < REMOVAL_REPORT_LIFETIME_SECONDS:
+            return self._reported_removals.get(link)
+        expiry_time, names = self._pushed_removals.get(link, (-math.inf, []))
+        return names if get_time() < expiry_time else None
+
+    def _holds_key(self, link: HubLink, request: Sync) -> bool:
         """Return whether the sender of `request` holds a key that the network's CA has certified for `link.url`.
 
         Each proof contains a nonce that ends with either process, so none can be replayed later.

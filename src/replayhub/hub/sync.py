@@ -102,14 +102,14 @@ class HubSync:
         session = link.session
         heads = self._catalog.vector.expand(request.summary)
         link.heads = link.heads if heads is None else heads
-        is_verified = self._trust.is_verified(link, request)
+        is_verified = self._trust.verify_sender(link, request, is_recovering=self._node.disk.is_recovering)
         if request.session != session:
             # R12: whatever an earlier process of this peer sent is either committed now or will be ignored.
             await self._node.database.wait_for_writes()
         elif is_verified or self.has_synced():
             await self._merge_pushed_runs(request, heads, is_verified=is_verified)
         elif request.id_limit:
-            self.check_synced()  # The sender has not signed the nonce. It would repeat an incomplete exchange at once.
+            self.check_synced()  # The sender is not verified. It would repeat an incomplete exchange at once.
         id_limit = 0  # Until this hub has synced, a token alone gets the vector and the nonce to sign, but no record.
         if is_verified or self.has_synced():
             id_limit = request.id_limit

@@ -129,6 +129,7 @@ class CatalogFollower:
     async def _send_request(self, link: HubLink, request: Sync) -> SyncResponse:
         if self.peer_checks:
             request.sender_session = link.session
+            request.removed_hubs = self._catalog.settings.list_removed_hub_names()
             if self._needs_signature.get(link.name):
                 request.signature = self.peer_checks.sign_session(link)
         try:

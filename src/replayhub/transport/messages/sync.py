@@ -67,6 +67,7 @@ class Sync(Request[SyncResponse], omit_defaults=True):
     session: int = 0  # From the last response. Without it, `runs` is ignored.
     sender_session: int = 0  # From the sender's own responses to this hub.
     signature: HubSignature | None = None  # Of `session`. Settings and prunes in `runs` need it or `sender_session`.
+    removed_hubs: list[str] = []  # The receiver accepts no `signature` from these hubs.
 
 
 class Ping(Request[Empty]):
