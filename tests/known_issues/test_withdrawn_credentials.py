@@ -32,10 +32,12 @@ def test_rolled_back_hub_accepts_no_signature_of_a_removed_hub(world):
     _, listener, removed_hub = world.hubs
     removed_hub.crash()
     listener.take_backup()
+    bootstrap_settings = list(listener._bootstrap_settings)
     world.advance_time(10)
     world.remove_hub(removed_hub)
     listener.replace_disk(listener.backup)
     listener.disk.is_stale = False  # A snapshot of the whole disk leaves no local evidence.
+    listener._bootstrap_settings = bootstrap_settings
     world.partition_machines([listener, removed_hub])
     world.network.refused_pairs.add((listener.name, removed_hub.name))
     listener.start()
