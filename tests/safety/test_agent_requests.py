@@ -45,4 +45,6 @@ def test_removed_agent_neither_publishes_nor_continues_its_pull(world):
     world.call_node(world.site, RemoveAgent(agent.name), AGENT_TOKEN)
     with pytest.raises(AgentFencedError, match="was removed"):
         next(iterator)
+    with pytest.raises(AgentFencedError, match="was removed"):
+        agent.publish(create_arrays(), "liver")
     world.open_agent().publish(create_arrays(), "liver").wait()

@@ -115,6 +115,9 @@ class SimulatedVolume:
     def get_path(self, segment_id):
         return segment_id
 
+    def get_free_inode_count(self):
+        return None
+
     def get_free_bytes(self):
         return 0 if self.disk.is_full else FREE_BYTES
 

@@ -102,7 +102,7 @@ class Agent:
     def publish(self, arrays: Mapping[Any, Any], task: str) -> Receipt:
         """Publish columns of equal row count, and return once they are durable in the site's outbox."""
         self._channel.check_usable()
-        receipt = publish_segment(self._connection, self.name, arrays, task)
+        receipt = publish_segment(self._connection, self.name, arrays, task, self._session.id)
         self._unconfirmed.add_segment(receipt.segment_id)
         return receipt
 

@@ -107,10 +107,12 @@ class Receipt:
                 raise WaitTimeoutError(message)
 
 
-def publish_segment(connection: NodeConnection, agent_name: str, arrays: Mapping[Any, Any], task: str) -> Receipt:
+def publish_segment(
+    connection: NodeConnection, agent_name: str, arrays: Mapping[Any, Any], task: str, session_id: str | None = None
+) -> Receipt:
     """Put a segment in the site's outbox. This needs no session, so it fences no process of `agent_name`."""
     segment = encode_segment(arrays, task)
-    upload = Upload(segment.id, segment.size, agent_name)
+    upload = Upload(segment.id, segment.size, agent_name, session=session_id)
     with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
         connection.retry(lambda: connection.channel.put_segment(upload, segment.buffers))
     return Receipt(connection, segment.id)

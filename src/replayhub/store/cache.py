@@ -22,6 +22,7 @@ from replayhub.store.volume import SHARDS, DiskError, FileStatus, Volume
 logger = logging.getLogger(__name__)
 
 MAX_ENTRY_COUNT = 100_000
+RESERVED_INODE_COUNT = 256  # For the files and directories of concurrent transfers, each of which reclaims space first.
 EVICTION_CANDIDATE_COUNT = 16
 DELETION_BATCH_SIZE = 256
 VERIFICATION_LIFETIME_SECONDS = 3600.0
@@ -162,7 +163,10 @@ class SegmentCache:
         excess_bytes = self._get_excess_bytes(size, extra_disk_bytes)
         if excess_bytes <= 0 and not size and not self.shares_disk:
             return  # The caller needs nothing from the cache's disk, which may be stalled.
-        while excess_bytes > 0 and (candidates := list(self._generate_eviction_candidates())):
+        max_entry_count = len(self._entries) - self._get_inode_shortfall()
+        while (excess_bytes > 0 or len(self._entries) > max_entry_count) and (
+            candidates := list(self._generate_eviction_candidates())
+        ):
             victim, _ = min(candidates, key=lambda candidate: len(candidate[1]))
             excess_bytes -= self._entries[victim].status.size
             self._discard_file(victim)
@@ -188,7 +192,11 @@ class SegmentCache:
     def _get_excess_bytes(self, size: int, extra_disk_bytes: int = 0) -> int:
         over_capacity = self.used_bytes + self.files.incoming_bytes + size - self.get_capacity_bytes()
         over_disk = size + self.shares_disk * extra_disk_bytes + CATALOG_RESERVE_BYTES - self.files.get_spare_bytes()
-        return max(over_capacity, over_disk, len(self._entries) - MAX_ENTRY_COUNT)
+        return max(over_capacity, over_disk, len(self._entries) - MAX_ENTRY_COUNT, self._get_inode_shortfall())
+
+    def _get_inode_shortfall(self) -> int:
+        free_count = self._volume.get_free_inode_count()
+        return 0 if free_count is None else max(0, RESERVED_INODE_COUNT - free_count)
 
     def _generate_eviction_candidates(self) -> Iterator[tuple[str, set[str]]]:
         """Yield the least recently used entries with their readers, up to the first that has none."""

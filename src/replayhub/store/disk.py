@@ -217,6 +217,11 @@ class DiskVolume:
         return shutil.disk_usage(self.root).free
 
     @translate_os_errors()
+    def get_free_inode_count(self) -> int | None:
+        status = os.statvfs(self.root)
+        return status.f_favail if status.f_files else None
+
+    @translate_os_errors()
     def list_ids(self, shard: str) -> list[str]:
         try:
             names = os.listdir(self.root / shard)  # noqa: PTH208 - a Path for each of a million files is slow.

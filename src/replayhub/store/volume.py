@@ -71,6 +71,9 @@ class Volume(Protocol):
 
     def get_free_bytes(self) -> int: ...
 
+    def get_free_inode_count(self) -> int | None:
+        """Return None if the file system has no limit on inodes."""
+
     def list_ids(self, shard: str) -> list[str]:
         """Return the IDs that start with `shard`, in order; for QUARANTINE, those of the quarantined files."""
 
