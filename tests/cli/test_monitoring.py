@@ -107,6 +107,18 @@ def test_verify_reports_a_partition(start_network):
     assert "hub-1, hub-2 | hub-3, hub-4" in network.run_admin_cli("verify", expected_exit_code=1).stdout
 
 
+def test_checks_name_a_hub_that_cannot_list_and_the_hub_that_it_awaits(start_network):
+    network = start_network(3, 0)
+    network.hubs[2].kill()
+    network.hubs[0].stop()
+    network.hubs[0].start()
+    network.hubs[0].wait_until_ready()
+    expected = "hub-1 cannot list segments or finish a drain: it has yet to ask hub-3"
+    for arguments in (["status", "--check"], ["verify"]):
+        result = network.run_admin_cli(*arguments, expected_exit_code=1)
+        assert expected in result.stdout + result.stderr
+
+
 def test_status_reports_a_new_replica_whose_partner_stops(start_network):
     network = start_network(2, 1)
     publish_saved(network.open_agent("writer"))

@@ -1,10 +1,15 @@
 """Rollbacks and clones that no answering node can reveal. See journal/rollback-witnesses.md."""
 
+import contextlib
+
 import pytest
 
 from replayhub import SegmentPrunedError, UnavailableError
+from replayhub.transport.messages.retention import PrepareCapPrune
+from replayhub.transport.messages.status import ListSegments
 from tests.simulation.test_hub_clones import run_clone
-from tests.simulation.test_rollback_witnesses import roll_back_hub_behind_prune
+from tests.simulation.test_rollback_witnesses import restart_machines, roll_back_hub_behind_prune
+from tests.simulation.test_unconfirmed_hubs import roll_back_hub
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K7: an unconfirmed hub serves sites")
@@ -28,3 +33,29 @@ def test_clone_of_a_stopped_hub_confirms_no_prune(world):
         other_hub.crash()
         with pytest.raises(UnavailableError):
             world.apply_prune(segment_ids)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="EH6: a restarted hub lists only once all hubs answer")
+def test_restarted_hubs_list_while_one_hub_is_dead(world):
+    world.add_segments(1)
+    world.hubs[2].crash()
+    restart_machines(world, world.hubs[:2])
+    assert world.call_node(world.hubs[0], ListSegments()).segments
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="EH7: a rolled-back hub of three forgets its cap vote")
+def test_rolled_back_hub_does_not_deny_its_vote_for_a_cap_prune(world):
+    restored_hub, informed_hub, uninformed_hub = world.hubs
+    victim_ids = world.add_segments(1)
+    world.site.crash()
+    uninformed_hub.crash()
+    restored_hub.take_backup()
+    for hub in (restored_hub, informed_hub):
+        world.run_coroutine(hub.node.retention.quorum.store_vote((1, 1), victim_ids), hub)
+    world.apply_prune(victim_ids)
+    informed_hub.crash()
+    restored_hub.crash()
+    uninformed_hub.start()
+    roll_back_hub(world, restored_hub)
+    with contextlib.suppress(UnavailableError):
+        assert world.call_node(restored_hub, PrepareCapPrune((2, 1)), uninformed_hub.name).accepted_ids == victim_ids

@@ -12,7 +12,7 @@ from replayhub.transport.tokens import hash_token
 from tests.harness import publish_saved, pull_segments
 from tests.harness.caps import save_at_site
 from tests.harness.scripted_world import list_segment_ids, run_script
-from tests.simulation.test_rollback_witnesses import cut_links, restart_machines
+from tests.simulation.test_rollback_witnesses import cut_links, restart_machines, roll_back_hub_behind_prune
 
 
 def roll_back_hub(world, hub):
@@ -118,3 +118,15 @@ def test_hubs_save_and_may_prune_after_restarts_beside_a_dead_hub():
         assert all(hub.node.retention.quorum.can_propose() for hub in world.hubs[:2])
 
     run_script(run_scenario, storage_cap=100_000)
+
+
+def test_rebuilt_site_skips_no_hub_while_another_is_unconfirmed(world):
+    informed_hub = world.hubs[1]
+    roll_back_hub_behind_prune(world)
+    world.site.replace_disk()
+    restart_machines(world, [world.site])
+    with pytest.raises(UnavailableError, match=f"Outstanding: {informed_hub.name}"):
+        world.site.node.check_ready()
+    restart_machines(world, [informed_hub])
+    assert world.site.node.is_ready
+    assert not list_segment_ids(world.site)

@@ -35,14 +35,23 @@ class Restorer:
         self._moves = moves
         self._acquisition_count = 0
         self._acquisition_ended = Signal()
+        self._replicated_ids: set[str] = set()  # Those of the current batch for which its survey found a replica.
         node.cache.may_be_last_copy = self._lacks_known_replica
 
     def _lacks_known_replica(self, segment_id: str) -> bool:
+        if segment_id in self._replicated_ids:
+            return False  # R5: another hub holds a replica, so the cached file is not the last copy.
         rows = self._index.get_replicas([segment_id])
         return any(row.state == ReplicaState.MISSING and row.partner in (NO_PARTNER, UNAVAILABLE, LOST) for row in rows)
 
     async def acquire_missing_replicas(self) -> None:
         due = await self._index.wait_for_due(ReplicaState.MISSING, SURVEY_BATCH_SIZE)
+        try:
+            await self._acquire_batch(due)
+        finally:
+            self._replicated_ids = set()
+
+    async def _acquire_batch(self, due: list[Replica]) -> None:
         due = await self._exclude_unavailable(await self._replicas.exclude_pruned(due))
         acquired_ids = await self._acquire_small_replicas(due)
         replicas = [replica for replica in due if replica.id not in acquired_ids][:ACQUISITION_BATCH_SIZE]
@@ -60,6 +69,7 @@ class Restorer:
         if not doubtful:
             return replicas
         survey = await self._surveyor.survey_hubs([replica.id for replica in doubtful])
+        self._replicated_ids = {replica.id for replica in doubtful if survey.count_replicas(replica.id)}
 
         def is_futile(replica: Replica) -> bool:
             have_holders_returned = replica.partner == UNAVAILABLE and len(survey.holders[replica.id]) >= COPY_COUNT

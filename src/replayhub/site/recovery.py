@@ -81,6 +81,14 @@ class SiteRecovery:
     def list_awaited_hubs(self) -> list[str]:
         return [link.name for link in self._links if not self._covers_hub(link)]
 
+    def list_unconfirmed_hubs(self) -> list[str]:
+        return [link.name for link in self._links if link.completed_sync and link.completed_sync.is_hub_unconfirmed]
+
+    def _covers_enough_hubs(self) -> bool:
+        """R11: a hub may be skipped only if no other can have lost their common records in a rollback."""
+        names = self.list_awaited_hubs()
+        return not names or (len(names) == 1 and set(self.list_unconfirmed_hubs()) <= set(names))
+
     def _covers_hub(self, link: HubLink) -> bool:
         completed = link.get_sync_after(self._exchange_counts.get(link, 0))  # A recovering hub answers no site.
         return completed is not None and covers(self._catalog.vector.heads, completed.pending_heads)
@@ -88,7 +96,7 @@ class SiteRecovery:
     async def _recover_site(self) -> None:
         generation, links = self._node.disk.generation, list(self._links)
         self._exchange_counts = {link: link.exchange_count for link in links}
-        await self._links.changed.wait_until(lambda: len(self.list_awaited_hubs()) <= 1 or links != list(self._links))
+        await self._links.changed.wait_until(lambda: self._covers_enough_hubs() or links != list(self._links))
         for hub_name in self.list_awaited_hubs():
             await self._check_hub_is_redundant(hub_name)
         await self._node.rollback_check.wait_for_reachable_hubs()  # A later answer would begin another recovery.

@@ -183,6 +183,11 @@ class Site(Node):
     def get_not_ready_reason(self) -> str | None:
         if self.disk.is_recovering:
             awaited_names = ", ".join(self.recovery.list_awaited_hubs()) or "none"
+            if names := ", ".join(self.recovery.list_unconfirmed_hubs()):
+                return (
+                    f"is recovering, and must catch up with all hubs, because the rollback check of {names} lacks "
+                    f"answers. Start or remove the hubs that are down. Outstanding: {awaited_names}"
+                )
             return f"is recovering, and must catch up with all hubs but one. Outstanding: {awaited_names}"
         if not self.rollback_check.is_complete:
             return "is starting, and has yet to ask a hub whether its disk was rolled back"
