@@ -182,8 +182,18 @@ class ReplicaStore:
             lambda incoming: self._publish_replica(incoming, msgspec.structs.replace(replica, size=incoming.size)),
         )
         await self._node.fetcher.wait_for_download(replica.id)
+        if self._should_prefer_download(replica):
+            with contextlib.suppress(ReplayHubError):
+                await self._node.fetcher.download_segment(replica.id, replica.size, destination)
+                return
         if not await self._copy_cached_file(replica.id, destination):
             await self._node.fetcher.download_segment(replica.id, replica.size, destination)
+
+    def _should_prefer_download(self, replica: Upload) -> bool:
+        """A cached file cannot be evicted while it is copied, so the cap must hold both files unless it is the last."""
+        cache, bytes_under_cap = self._node.cache, self.get_bytes_under_cap()
+        exceeds_cap = bytes_under_cap is not None and bytes_under_cap < 2 * replica.size
+        return exceeds_cap and replica.id in cache and not cache.may_be_last_copy(replica.id)
 
     async def _revalidate_file(self, replica: Upload) -> bool:
         """Count the file of a missing replica again if it is intact. A full or leaving hub can do this too."""
