@@ -35,9 +35,21 @@ They were compared by reasoning. Only the last was built, and its cost in speed 
 - If direct answers do not suffice, an inquiry spreads among the hubs, each of which adds its answer. That takes no
   readiness and no write, so neither a restart of all nodes nor a stalled disk blocks it.
 - Until a hub has all answers it is *unconfirmed*. It serves sites, but lists nothing, and is no evidence for skipping a
-  hub in `hub remove --dead` or in a recall. Site checks and site recoveries count it, or one failed hub would stop them.
+  hub in `hub remove --dead` or in a recall. Site checks count it, or one failed hub would stop them.
 - A reachable hub that does not answer delays each stage by at most 5 s.
 - Hubs of earlier releases count when they answer directly. They neither copy nor relay, and they count as confirmed.
+
+## What an unconfirmed hub is evidence for
+
+What it holds is evidence. What it lacks is not.
+
+| Use | Rule |
+|---|---|
+| Its drain, a site's skipping of a hub, `verify`, `prune ID --dry-run` | They wait or fail (EH1, EH4, EH6). |
+| Cap prunes | It votes while at most one voter is silent (EH7). |
+| Vouches, and holding a drained hub's records | They count: both describe its present disk. |
+| `check-stop` | It counts present copies. A segment that only the silent hub lists is not checked, as without a rollback. |
+| Look-ups for a prune by ID | They count: the operator's IDs are pruned whatever the answer. |
 
 ## Costs
 

@@ -5,4 +5,7 @@
 - **Cause:** the route did not wait for the rollback check. Nor did the listing of schemas, or `start="now"`.
 - **Fix:** all three wait.
 - **Test:** `tests/simulation/test_unchecked_site.py::test_pruned_segment_stays_excluded_before_the_rollback_check`.
-- **Cost:** they, and `remove_pruned`, are unavailable at a site that restarted offline.
+- **Cost:** they are unavailable at a site that restarted offline.
+- **Failed attempt:** `remove_pruned` waited too, so an offline learner kept segments whose prune the site had stored
+  (`test_prunes_are_removed_after_an_offline_restart`). It now removes what the disk records. After a rollback, its first
+  call after the recovery removes the rest.

@@ -3,6 +3,7 @@
 import asyncio
 
 from replayhub.catalog.settings import HubMember
+from replayhub.hub.removal_syncs import list_synced_removals
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 
@@ -43,15 +44,21 @@ def test_site_waits_for_a_hub_that_may_hold_the_last_copy_of_a_removed_hubs_reco
 
 def test_site_skips_a_hub_that_has_synced_since_the_removal():
     async def run_scenario(world):
-        (_offline_hub, dead_hub, *other_hubs), site = world.hubs, world.sites[0]
+        (offline_hub, dead_hub, *other_hubs), site = world.hubs, world.sites[0]
         segment_ids = await world.save_segments(2)
         await remove_dead_hub(world, other_hubs[0], dead_hub)
         await asyncio.sleep(10)
         for hub in world.hubs:
             hub.crash()
+        for hub in other_hubs:
+            hub.start()
+        await asyncio.sleep(10)
+        assert all(list_synced_removals(hub.node.catalog, offline_hub.name) == [dead_hub.name] for hub in other_hubs)
+        offline_hub.start()  # R11: until it has answered, the others may have been rolled back.
+        await world.wait_until(lambda: all(hub.node.rollback_check.is_confirmed for hub in other_hubs))
+        offline_hub.crash()
         site.replace_disk()
-        for machine in (*other_hubs, site):
-            machine.start()
+        site.start()
         await world.wait_until(lambda: site.node and site.node.is_ready)
         assert list_segment_ids(site) == set(segment_ids)
 

@@ -12,6 +12,7 @@ import msgspec
 from replayhub.cli import options
 from replayhub.cli.output import Progress, print_result, require_confirmation
 from replayhub.client.clocks import compute_prune_cutoff
+from replayhub.client.health import describe_unanswered_hubs
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import (
     PrunePlan,
@@ -97,6 +98,8 @@ def command(
     uncertain_ids: list[str] = []
     with progress:
         if explicit_ids is not None and segment_filter == SegmentFilter():
+            if dry_run and (status := client.fetch_status(hub.name)).unanswered_hubs:
+                raise UnavailableError(f"{describe_unanswered_hubs(status)} Without --dry-run, it prunes these IDs.")
             plan.select_ids(explicit_ids)
         else:
             if sites and not min_age_seconds:  # An unlisted upload has no age yet. A later run selects it.

@@ -1,0 +1,12 @@
+# EH7: A rolled-back hub votes on cap prunes without its earlier vote
+
+- **Found by:** a model tester, by reading. A model developer showed the forgotten vote in the simulator, but no second
+  prune.
+- **Cause:** an unconfirmed hub voted. With an uninformed hub, it can select other victims for an excess that is already
+  pruned.
+- **Fix:** a hub votes only if at most one voter has not answered its rollback check. With four or more voters, another
+  hub of any earlier majority has then answered.
+- **Given up:** three voters. Refusing there would stop cap prunes, and then saving, after one dead hub and one restart.
+- **Test:** `tests/simulation/test_unconfirmed_hubs.py::test_hub_that_lacks_two_answers_does_not_vote_on_cap_prunes`,
+  and an expected failure in `tests/known_issues/test_undetected_rollback.py`.
+- **Cost:** a hub that starts while two voters are down does not vote.
