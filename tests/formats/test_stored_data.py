@@ -5,14 +5,17 @@ import shutil
 from pathlib import Path
 
 import apsw
+import msgspec
 import pytest
 
 from replayhub import SchemaMismatchError
+from replayhub.catalog.settings import RetentionLimit
 from replayhub.deployment import disk_import
+from replayhub.site.cursors import _Details
 from replayhub.store.data_directory import initialize_data_directory
 from tests.harness import compute_sorted_hashes, create_arrays, pull_segments
 
-FIXTURE_NAMES = ["version-1", "marker-2"]
+FIXTURE_NAMES = ["version-1", "marker-2", "version-3"]
 
 
 def install_fixture(network, content_directory, network_id):
@@ -71,3 +74,22 @@ def test_site_with_extended_cursor_rows_has_a_version_that_earlier_releases_refu
     world.open_agent()
     assert world.site.node.database.query("PRAGMA user_version") == [(3,)]
     assert world.hubs[0].node.database.query("PRAGMA user_version") == [(2,)]
+
+
+def test_data_that_version_3_added_opens(create_network, tmp_path):
+    shutil.unpack_archive(Path(__file__).with_name("version-3.zip"), tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    ids, network = expected["ids"], create_network(2, 1)
+    install_fixture(network, tmp_path, expected["checkpoint"]["network"])
+    network.start_nodes()
+    live_ids = set(ids.values()) - {ids["pruned"]}
+    network.wait_until_listed(sorted(live_ids))  # With the outbox's publication, and without its discard.
+    with disk_import._open_catalog_copy(tmp_path / "hub-1") as catalog:
+        limits = catalog.settings.get_all(RetentionLimit).values()
+    assert {"hub-1": 10**9, "hub-2": 10**9} in [item.caps for item in limits]
+    assert {segment.id for segment in network.open_agent("repeater").pull()} == live_ids - {ids["unseen"]}
+    site = network.sites[0]
+    assert site.execute_sql("SELECT agent FROM removed_agents") == [("removed",)]
+    [(data,)] = site.execute_sql("SELECT details FROM cursors WHERE agent = 'learner'")
+    details = msgspec.msgpack.decode(data, type=_Details)
+    assert (details.creation_id, details.revision) == (details.owner_id, 1)

@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from tests.harness import Network, create_arrays, get_sorted_ids, publish_saved, pull_segments
+from tests.harness import Network, create_arrays, get_sorted_ids, publish_saved, pull_segments, run_cli, wait_until
 
 
 def populate_network(network):
@@ -27,10 +27,20 @@ def populate_network(network):
     learner.commit()
     publish_saved(producer)
     (uncommitted_id,) = get_sorted_ids(pull_segments(learner, 1))
-    (unseen_id,) = publish_saved(producer)
+    arrays = create_arrays()
+    for publisher in (producer, network.open_agent("repeater")):
+        (receipt := publisher.publish(arrays, "liver")).wait()
+    unseen_id = receipt.segment_id
+    network.open_agent("removed")
+    run_cli("agent", "remove", "removed", "--yes", "--kit", network.get_agent_kit())
     network.wait_until_listed([learned_id, rejected_id, committed_id, uncommitted_id, unseen_id])
     for hub in network.hubs:
         hub.kill()
+    wait_until(lambda: not any(link.is_up for link in network.sites[0].get_status().links))
+    discarded_id = producer.publish(create_arrays(), "liver").segment_id
+    run_cli("outbox", "discard", "--all", "--yes", "--kit", network.get_agent_kit(), expected_exit_code=None)
+    network.sites[0].kill()
+    network.sites[0].start()  # The next publication precedes the rollback check.
     queued_id = producer.publish(create_arrays(), "liver").segment_id
     network.sites[0].kill()
     ids = {
@@ -42,13 +52,16 @@ def populate_network(network):
         "unseen": unseen_id,
         "queued": queued_id,
     }
-    return {"checkpoint": checkpoint, "ids": ids}
+    return {"checkpoint": checkpoint, "ids": ids, "discarded_id": discarded_id}
 
 
 def write_fixture(name):
     if (archive_path := Path(__file__).with_name(f"{name}.zip")).exists():
         sys.exit(f"{archive_path} exists, and later releases must keep opening it. Choose another name.")
-    with tempfile.TemporaryDirectory() as directory, Network(Path(directory, "network"), 2, 1) as network:
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        Network(Path(directory, "network"), 2, 1, hub_config={"storage_cap": "1 GB"}) as network,
+    ):
         network.start_nodes()
         expected = populate_network(network)
         content_directory = Path(directory, "content")

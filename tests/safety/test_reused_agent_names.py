@@ -81,3 +81,18 @@ def test_checkpoint_does_not_restore_the_rejections_of_a_removed_agent(world, sh
         world.rebuild_site()
     successor.load_state_dict(checkpoint)
     assert get_sorted_ids(successor.pull()) == sorted(segment_ids)
+
+
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_successor_inherits_nothing_after_a_reissue_and_restore(world, is_name_reused):
+    segment_ids, other_agent = reject_and_commit(world), world.open_agent("other")
+    pull_segments(other_agent, 2)
+    other_agent.commit()
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    if is_name_reused:
+        world.open_agent()
+    world.reissue_site_token()
+    world.rebuild_site(world.site.backup)
+    assert get_sorted_ids(world.open_agent().pull()) == segment_ids
+    assert not list(world.open_agent("other").pull())

@@ -19,6 +19,7 @@ from replayhub.node.base import Node
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.replication import (
     MAX_REPORTED_STATUS_BYTES,
+    AgentHistory,
     GetSiteReport,
     RegisterSite,
     SiteReport,
@@ -138,7 +139,10 @@ class SiteReports:
         # backup restored after a reissue undoes none. To forge one takes the ID of an unsaved segment or the hash of
         # the agents' current token, and no hub reveals either. A forged name only makes an agent skip less.
         status, disk = replace(report.status, agents=[]), DiskVersion(0, 0, 0, b"")
-        return SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes, known_agent_names=names)
+        void = SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes, known_agent_names=names)
+        # A forged removal or `creation_id` only makes a restored site deliver again. Session IDs could fence an agent.
+        histories = {name: AgentHistory(creation_id=item.creation_id) for name, item in report.histories.items()}
+        return replace(void, removed_agents=dict.fromkeys(report.removed_agents), histories=histories)
 
     def list_sites(self) -> list[ReportedSite]:
         return [ReportedSite(item.status, item.time, item.site_time) for item in self._list_valid_summaries()]
