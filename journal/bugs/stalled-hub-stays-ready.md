@@ -7,5 +7,6 @@
   30 s. Its peers can still read its replicas. A stalled segment or cache disk changes no listing, and does not count.
 - **Failed attempt:** reading the clock inside `is_ready`, which is also called outside the event loop.
 - **Test:** `tests/simulation/test_stalled_catalog.py`. It was not repeated on real processes.
-- **Cost:** a site that reaches only such a hub cannot download. `status` calls the hub `starting`, because earlier commands
+- **Cost:** a site that reaches only a stalled hub cannot download; a [full one](full-catalog-disk-stops-reads.md) serves it.
+  `status` calls the hub `starting`, because earlier commands
   know no other state. A short outage of the peers during a full disk restarts the 30 s.

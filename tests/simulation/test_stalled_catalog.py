@@ -38,3 +38,33 @@ def test_hub_refuses_listings_until_it_can_commit_again(world, monkeypatch, is_f
             world.call_node(hub, ListSegments())
     world.advance_time(20)
     assert [segment.id for segment in world.call_node(hub, ListSegments()).segments] == [live_id]
+
+
+@pytest.mark.parametrize("world", [4], indirect=True)
+@pytest.mark.parametrize("reaches_other_hubs", [False, True])
+def test_site_reads_a_segment_whose_holders_both_have_a_full_catalog_disk(world, monkeypatch, reaches_other_hubs):
+    pruned_id, live_id = world.add_segments(2)
+    holders = world.list_holders(live_id)
+    other_hubs = [hub for hub in world.hubs if hub not in holders]
+    agent = world.open_agent()
+
+    async def raise_full_error(_function):
+        raise apsw.FullError("The simulated disk is full.")
+
+    for hub in holders:
+        monkeypatch.setattr(hub.node.database.runner, "_run_blocking", raise_full_error)
+    world.run_coroutine(world.prune_segments(other_hubs[0], [pruned_id]))
+    world.advance_time(10)
+    if not reaches_other_hubs:
+        world.network.refused_pairs |= {(world.site.name, hub.name) for hub in other_hubs}
+    world.advance_time(60)
+    assert not any(hub.node.is_ready for hub in holders)
+
+    async def clear_cache():
+        with monkeypatch.context() as patch:
+            patch.setattr(world.site.node.cache, "get_capacity_bytes", lambda: 0)
+            await world.site.node.cache.reclaim_space(0)
+        assert live_id not in world.site.node.cache
+
+    world.run_coroutine(clear_cache(), world.site)
+    assert [segment.id for segment in agent.pull()] == [live_id]

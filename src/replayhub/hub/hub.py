@@ -64,6 +64,7 @@ SITES: tuple[Role, ...] = ("site",)
 INVITEES: tuple[Role, ...] = ("invitee",)
 OPERATORS: tuple[Role, ...] = ("operator",)
 STALL_CHECK_INTERVAL_SECONDS = 1.0
+FULL_CATALOG_REASON = "cannot store new records, because the disk of its catalog is full"
 
 
 @dataclass(frozen=True)
@@ -231,7 +232,7 @@ class Hub(Node):
         if self.database.runner.get_backlog_seconds() > DISK_STALL_SECONDS:
             stall = f"has waited over {DISK_STALL_SECONDS:.0f} s for the disk of its catalog"
         elif self.catalog.merge_monitor.get_failure_seconds() > DISK_STALL_SECONDS:
-            stall = "cannot store new records, because the disk of its catalog is full"
+            stall = FULL_CATALOG_REASON
         if stall != self._catalog_stall:
             self._catalog_stall = stall
             self.links.changed.notify()
@@ -292,7 +293,9 @@ class Hub(Node):
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
         principal.require_role(*HUBS, *SITES, *OPERATORS)
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
-        if not is_peer:
+        # A site checks prunes in its own catalog, and this hub may hold the only replica that the site can reach.
+        is_site_read_on_full_disk = principal.role == "site" and self._catalog_stall == FULL_CATALOG_REASON
+        if not is_peer and (not is_site_read_on_full_disk or self.readiness.get_not_ready_reason()):
             self.check_ready()
         if principal.role == "operator":  # A site asks only for what its own catalog lists.
             self.check_disk_confirmed()

@@ -10,7 +10,7 @@ from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.settings import HubMember
 from replayhub.catalog.vectors import Heads
 from replayhub.concurrency import Signal, gather_all, get_time
-from replayhub.errors import NotFoundError, ReplayHubError
+from replayhub.errors import NotFoundError, ReplayHubError, UnavailableError, UnreachableError
 from replayhub.node.environment import Environment
 from replayhub.transport.messages.base import R, Request
 from replayhub.transport.messages.sync import DiskVersion, HubState
@@ -36,6 +36,7 @@ class HubLink:
         self.url = member.url
         self.channel = environment.create_channel(member.url)
         self.is_up = False  # This node's latest exchange with the hub succeeded.
+        self.is_refusing_sync = False  # The hub answered that exchange, with `UnavailableError`.
         self.error: str | None = None
         self.state: HubState | None = None
         self.heads: Heads | None = None  # A vector that the hub's present process has reached.
@@ -85,6 +86,7 @@ class HubLink:
         if self.error:
             logger.info("Hub %s is reachable.", self.name)
         self.is_up, self.error = True, None
+        self.is_refusing_sync = False
         self.last_success_time = get_time()
         self._changed.notify()
 
@@ -92,6 +94,7 @@ class HubLink:
         if self.error is None:
             logger.warning("Cannot sync with hub %s: %s", self.name, error)
         self.is_up, self.error = False, str(error)
+        self.is_refusing_sync = isinstance(error, UnavailableError) and not isinstance(error, UnreachableError)
         self._changed.notify()
 
 

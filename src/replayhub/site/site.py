@@ -205,13 +205,16 @@ class Site(Node):
     def list_sources(self, segment_id: str, /) -> list[HubLink]:
         """The segment's homes back up the best hub. They need no relay, and share a busy hub's load evenly."""
         hubs, homes = self.mirror.rank_hubs(), Placement.from_settings(self.catalog.settings).select_homes(segment_id)
-        if not hubs:
-            return []
         add = self.catalog.get_add(segment_id)
+        # A hub with a full catalog disk refuses to sync, but still sends segments.
+        fallback_hubs = [link for link in self.links if add and link.is_refusing_sync]
+        if not hubs:
+            return fallback_hubs
         is_recent = add is not None and self.environment.get_wall_time() - add.time < RECENT_SEGMENT_SECONDS
         holders = [link for link in hubs if is_recent or link.name in homes]
         first = self.fetcher.source_load.select_source(hubs[0], holders)
-        return sorted(hubs, key=lambda link: (link is not first, link is not hubs[0], link.name not in homes))
+        ranked_hubs = sorted(hubs, key=lambda link: (link is not first, link is not hubs[0], link.name not in homes))
+        return ranked_hubs + fallback_hubs
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
