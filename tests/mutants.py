@@ -96,8 +96,8 @@ MUTANTS = {
     "R12": Mutant(
         "A hub with an old disk answers clients at once",
         "hub/hub.py",
-        "return self.readiness.get_not_ready_reason()",
-        "return None",
+        "return self._catalog_stall or self.readiness.get_not_ready_reason()",
+        "return self._catalog_stall",
     ),
     "R12-majority": Mutant(
         "A hub recovers from a majority instead of from every member",

@@ -168,5 +168,6 @@ def test_full_hub_rebuilds_a_damaged_catalog(start_network, rebuild_on_small_dis
     (hub.data_path / "reserve").unlink(missing_ok=True)
     fill_disk(filler_path := hub.data_path / "filler")
     os.truncate(filler_path, filler_path.stat().st_size - 1_000_000)
+    hub.wait_until_ready = functools.partial(hub.wait_until_ready, 15)
     restart_hub()
     assert not hub.get_status().is_catching_up
