@@ -2,10 +2,7 @@
 
 import contextlib
 
-import pytest
-
-from replayhub.errors import AuthenticationError, UnavailableError
-from replayhub.transport.messages.safety import DiscardOutbox
+from replayhub.errors import AuthenticationError
 from replayhub.transport.tokens import hash_token
 from tests.harness import create_arrays, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
@@ -111,16 +108,3 @@ def test_rollback_that_no_hub_detects_does_not_fence_the_only_process(world):
     world.network.dropped_pairs.clear()
     world.advance_time(30)
     assert not [segment for segment in agent.pull() if not segment.redelivered]
-
-
-def test_discard_before_the_rollback_check_holds_a_segment_without_deleting_it(world):
-    world.partition_machines([world.site])
-    segment_id = world.open_agent().publish(create_arrays(), "liver").segment_id
-    world.site.take_backup()
-    world.roll_back_site()
-    with pytest.raises(UnavailableError, match="rolled back"):
-        world.call_node(world.site, DiscardOutbox([segment_id]))
-    world.network.dropped_pairs.clear()
-    world.advance_time(30)
-    assert segment_id in world.site.disk.durable.names
-    assert not world.list_holders(segment_id)

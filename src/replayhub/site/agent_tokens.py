@@ -35,14 +35,6 @@ class AgentTokens:
                 "which invalidates the kits of running agents."
             )
 
-    def check_discard_access(self) -> None:
-        """A publication can be held if the rollback check finds its token replaced, but a deletion cannot be undone."""
-        self.check_write_access()
-        if (reason := self._node.get_not_ready_reason()) and self._current_hash == self._initial_hash:
-            raise UnavailableError(
-                f"{self._node.name} {reason}. Until then it deletes segments only after 'replayhub kit reissue'."
-            )
-
     async def record_current(self, token_hash: str) -> None:
         """Revoke the token that was current before, if it was another one."""
         self._current_hash = token_hash

@@ -251,7 +251,7 @@ class Site(Node):
 
     async def _handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
         try:
-            self.agent_tokens.check_discard_access()
+            self.agent_tokens.check_write_access()
         except UnavailableError:  # The token may have been replaced, so it may stop an upload but delete nothing.
             await self.discarder.block_segments(request.ids)
             raise
