@@ -107,6 +107,11 @@ def command(
             elif not min_age_seconds:
                 unlisted_uploads = find_refused_uploads(client, segment_filter)
             incompleteness = catch_up_catalog(hub)
+            if incompleteness and (names := client.fetch_status(hub.name).unanswered_hubs):
+                raise UnavailableError(
+                    f"Nothing was pruned. The selected hub cannot list segments: it has yet to ask {', '.join(names)} "
+                    "whether its disk was rolled back. Start, reconnect or remove those hubs, or prune by ID."
+                )
             plan.select_matches(segment_filter, explicit_ids)
             if since is not None or until is not None:  # A later run of --older-than alone selects them.
                 uncertain_ids = plan.list_uncertain_ids(segment_filter, explicit_ids)
