@@ -5,7 +5,8 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from replayhub.transport.messages.status import ListSegments
+from replayhub.errors import InvalidRequestError
+from replayhub.transport.messages.status import ListSegments, SegmentFilter
 from tests.harness import publish_saved, wait_until
 from tests.harness.node import CLOCK_SKEW_DIRECTORY
 
@@ -72,3 +73,19 @@ def test_prune_by_time_keeps_and_names_a_segment_of_uncertain_time(create_networ
         assert result.returncode == 1
         assert f"prune them by ID: {segment_id}" in result.stderr
     network.run_admin_cli("prune", "--since", "2020-01-01", "--reason", "recall", "--expect-count", 1)
+
+
+def test_hub_refuses_an_earlier_commands_time_range_that_omits_a_possible_match(create_network):
+    network, start_time = create_network(2, 5), time.time()
+    network.hubs[1].set_clock_offset(-OFFSET_SECONDS)
+    start_nodes([*network.hubs, *network.sites[:2]])
+    wait_until(lambda: all({"site-1", "site-2"} <= hub.get_status().clock_offsets.keys() for hub in network.hubs))
+    publish_saved(network.open_agent("writer"))
+    (segment_id,) = wait_until(network.hubs[0].list_segment_ids)
+
+    channel = network.hubs[0].channel
+    for segment_filter in (SegmentFilter(since=start_time), SegmentFilter(until=start_time)):
+        with pytest.raises(InvalidRequestError, match=segment_id):
+            channel.call(ListSegments(segment_filter))
+    assert len(channel.call(ListSegments(SegmentFilter(since=1.0))).segments) == 1
+    assert channel.call(ListSegments(SegmentFilter(sites=["site-2"], since=start_time))).segments == []

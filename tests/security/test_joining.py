@@ -116,7 +116,8 @@ def test_reissue_of_the_agent_kit_keeps_memory_map_disabled(create_network):
     assert not load_kit(kit_path).memory_map
 
 
-def test_join_as_root_leaves_the_token_readable_by_the_node(start_network):
+@pytest.mark.parametrize("has_old_token", [True, False])
+def test_join_as_root_leaves_the_token_readable_by_the_node(start_network, has_old_token):
     network = start_network(2, 1)
     site = network.sites[0]
     site.kill()
@@ -125,6 +126,8 @@ def test_join_as_root_leaves_the_token_readable_by_the_node(start_network):
             os.chown(path, SERVICE_USER_ID, -1)
     except OSError:
         pytest.skip("Changing the owner of a file needs root.")
+    if not has_old_token:
+        (site.directory / "token").unlink()
     code = network.run_admin_cli("site", "reissue", site.name, input_text="y\n").stdout.split()[-1]
     run_join(network, code, site.name, expected_exit_code=None)
     assert (site.directory / "token").stat().st_uid == SERVICE_USER_ID

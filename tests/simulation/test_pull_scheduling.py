@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import itertools
 
 import pytest
 
-from replayhub.errors import UnavailableError
+from replayhub.errors import UnavailableError, UnreachableError
 from replayhub.site import pull_scan
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.transport.messages.agent import OpenAgent, Pull
+from replayhub.transport.service import Download
 from tests.harness.scripted_world import run_script
+from tests.simulation.network import SimulatedChannel
 from tests.simulation.test_prefetch import SEGMENT_BYTES, Learner, read_segment, save_segment, set_cache_size
 
 
@@ -137,3 +140,30 @@ def test_cache_keeps_a_handed_segment_only_until_it_is_read(world):
     read_id = next(world.open_agent().pull()).id
     for segment_id in segment_ids:
         assert world.run_coroutine(find_readers(segment_id)) == (set() if segment_id == read_id else {"learner"})
+
+
+@pytest.mark.parametrize("segment_count", [12, 100])
+def test_pull_times_out_while_transfers_keep_failing(world, monkeypatch, segment_count):
+    async def send_truncated_body():
+        for _ in range(4):
+            await asyncio.sleep(0.4)
+            yield b"\0"
+        raise UnreachableError("Connection reset.")
+
+    @contextlib.asynccontextmanager
+    async def ignore_range(_channel, _segment_id, offset=0):
+        if next(request_numbers) >= max_request_count:  # Ends a pull that ignores its timeout.
+            raise UnreachableError("Connection refused.")
+        yield Download(SEGMENT_BYTES, send_truncated_body(), repeated_bytes=offset)
+
+    async def discard_cached_segments():
+        world.site.node.cache.discard(segment_ids)
+
+    request_numbers, max_request_count = itertools.count(), 250
+    monkeypatch.setattr(SimulatedChannel, "get_segment", ignore_range)
+    segment_ids = world.add_segments(segment_count)
+    world.run_coroutine(discard_cached_segments(), world.site)
+    pull = world.open_agent().pull(timeout=5)
+    assert list(pull) == []
+    assert pull.pending_count == segment_count
+    assert next(request_numbers) < max_request_count

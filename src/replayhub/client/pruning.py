@@ -93,7 +93,7 @@ class PrunePlan:
 
     def select_matches(self, segment_filter: SegmentFilter, candidate_ids: SegmentIdSet | None) -> None:
         """Select the listed segments that match `segment_filter` and, unless it is None, are in `candidate_ids`."""
-        for page in iterate_pages(self._hub.call, ListSegments(segment_filter)):
+        for page in iterate_pages(self._hub.call, ListSegments(segment_filter, may_omit_uncertain=True)):
             for entry in page.segments:
                 if (candidate_ids is None or entry.id in candidate_ids) and self._segment_ids.add_id(entry.id):
                     self.preview.add_segment(entry)

@@ -80,7 +80,7 @@ def _find_possibly_recalled_sites(network_settings: Settings, disk_settings: Set
 
 def _may_match(selectors: PruneSelectors, add: Add) -> bool:
     fields = selectors.tasks, selectors.sites, selectors.agents, selectors.since, selectors.until
-    return SegmentFilter(*fields).matches(add) or SegmentFilter(*fields, is_time_uncertain=True).matches(add)
+    return SegmentFilter(*fields).may_match(add)
 
 
 @contextlib.contextmanager

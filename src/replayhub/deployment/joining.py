@@ -2,6 +2,8 @@
 
 import asyncio
 import base64
+import contextlib
+import os
 import tempfile
 import zlib
 from pathlib import Path
@@ -114,8 +116,10 @@ def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | N
         config_keys = {"proxy_url": proxy_url, "ca_bundle": CA_BUNDLE_NAME if ca_bundle else None}
         _complete_directory(path, Network(code.network_id, code.ca_certificate, members), site, token, config_keys)
     directory.next_token_path.unlink(missing_ok=True)  # It may have leaked with the token that is being replaced.
-    write_private_file(directory.token_path, token)  # Unlike a rename, this keeps the owner of the old token.
-    pending_path.unlink()  # `token_path` has a durable copy.
+    owner_id = (directory.token_path if directory.token_path.exists() else path).stat().st_uid
+    with contextlib.suppress(OSError):  # The node must be able to read a token that root has created.
+        os.chown(pending_path, owner_id, -1, follow_symlinks=False)
+    pending_path.replace(directory.token_path)
     sync_path(path)
 
 

@@ -70,7 +70,7 @@ class RecallRequests:
         segment_ids: set[str] = set()
         truncated_sites = []
         for name, adds in self._reports.get_abandoned_adds().items():
-            segment_ids.update(self._exclude_known([add.id for add in adds if request.filter.matches(add)]))
+            segment_ids.update(self._exclude_known([add.id for add in adds if request.filter.may_match(add)]))
             if len(adds) == MAX_ABANDONED_ADD_COUNT and self._catalog.settings.get_access_state(name) != "revoked":
                 truncated_sites.append(name)
         return AbandonedSegments(sorted(segment_ids), truncated_sites)

@@ -31,7 +31,7 @@ from replayhub.store.files import SegmentFiles
 from replayhub.store.volume import DiskError
 from replayhub.transport.messages.base import Empty, R, Request
 from replayhub.transport.messages.replication import ReportCorruption
-from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentPage
+from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentFilter, SegmentPage
 from replayhub.transport.messages.sync import HubState, Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
 
@@ -213,9 +213,24 @@ class Node(abc.ABC):
         generation, position = parse_page_token(request.page_token or f"{self.disk.generation}:0")
         if generation != self.disk.generation:
             raise ConflictError(f"page_token is from another node, or {self.name} was rebuilt. Restart the listing.")
+        if not (request.may_omit_uncertain or request.filter.is_time_uncertain):
+            self._check_times_certain(request.filter, position)
         adds, next_position = self.catalog.list_page(position, request.filter.matches)
         next_page_token = None if next_position is None else f"{generation}:{next_position}"
         return SegmentPage(list(map(SegmentEntry.from_add, adds)), next_page_token)
+
+    def _check_times_certain(self, segment_filter: SegmentFilter, position: int) -> None:
+        """Refuse the page at `position` if it omits a possible match, or the caller would report a complete recall."""
+        if segment_filter.since is None and segment_filter.until is None:
+            return
+        adds, _ = self.catalog.list_page(
+            position, lambda add: segment_filter.may_match(add) and not segment_filter.matches(add)
+        )
+        if adds:
+            raise InvalidRequestError(
+                f"The clocks disagreed when segment {adds[0].id} was saved, so it may be in the time range. "
+                "Upgrade the replayhub command, which then names all such segments, or select without a time."
+            )
 
     def list_bootstrap_settings(self) -> list[AnySetting]:
         """Return what this node would need to reach its hubs with an empty catalog."""

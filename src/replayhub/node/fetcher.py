@@ -88,6 +88,7 @@ class SegmentFetcher:
     ) -> None:
         self.rate_limiter: RateLimiter | None = None
         self.downloaded_bytes = 0
+        self.failed_transfer_count = 0  # Downloads into the cache that received bytes, and then failed at every hub.
         self.meter = DownloadMeter()
         self.source_load = SourceLoad(throughput)
         self._catalog = catalog
@@ -118,8 +119,8 @@ class SegmentFetcher:
         return partial.incoming
 
     def get_progress(self) -> dict[str, int]:
-        """Return the bytes that each running download into the cache has transferred."""
-        return {segment_id: partial.transferred_bytes for segment_id, (partial, _) in self._downloads.items()}
+        """Return the bytes that each running download into the cache has received, without repeated ones."""
+        return {segment_id: partial.offset for segment_id, (partial, _) in self._downloads.items()}
 
     async def wait_for_download(self, segment_id: str) -> None:
         """Wait for the end of a download into the cache, if one is running."""
@@ -160,6 +161,8 @@ class SegmentFetcher:
         except AuthenticationError as error:  # The reader would take it for a refusal of its own token.
             return UnavailableError(f"A hub refuses this node's token for segment {partial.id}. {error}")
         except ReplayHubError as error:
+            if partial.transferred_bytes and not isinstance(error, SegmentPrunedError):
+                self.failed_transfer_count += 1
             return error
         finally:
             await partial.reset()

@@ -49,6 +49,7 @@ class Deliverer:
         prefetcher.is_lost = lambda segment_id: segment_id in lost_ids
         self._create_scan = functools.partial(PullScan, node.catalog, node.cache, prefetcher, needs, lost_ids)
         self._scans: dict[str, tuple[Pull, PullScan]] = {}  # The first request and state of each agent's latest pull.
+        self._failure_counts: dict[str, int] = {}  # `failed_transfer_count` at each agent's latest new pull or batch.
 
     async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
         batch = await self._wait_for_batch(request)
@@ -74,8 +75,7 @@ class Deliverer:
                 deliveries = await self._deliver_batch(cursor, request, scan, batch)
                 scan.request_downloads(request.limit - len(batch))
             if deliveries or scan.is_finished or (not has_advanced and get_time() >= deadline):
-                progress = self._node.fetcher.get_progress().items()
-                has_progress = any(key in scan and size > initial_progress.get(key, 0) for key, size in progress)
+                has_progress = self._has_progress(request.agent, scan, initial_progress)
                 next_batch_number = request.batch_number + bool(deliveries)
                 return PullBatch(deliveries, scan.is_finished, next_batch_number, len(scan.lost), has_progress)
             if has_advanced:
@@ -85,6 +85,13 @@ class Deliverer:
             else:
                 await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, deadline - get_time()))
                 scan.retry_deferred()
+
+    def _has_progress(self, agent_name: str, scan: PullScan, initial_progress: dict[str, int]) -> bool:
+        """After a failed transfer, only a delivery counts. Transfers that keep failing would never let a pull end."""
+        fetcher = self._node.fetcher
+        return fetcher.failed_transfer_count == self._failure_counts[agent_name] and any(
+            key in scan and size > initial_progress.get(key, 0) for key, size in fetcher.get_progress().items()
+        )
 
     def _get_scan(self, cursor: Cursor, request: Pull) -> PullScan:
         pull_filter = PullFilter.from_names(request.tasks, request.sites)
@@ -98,6 +105,7 @@ class Deliverer:
         self._needs.record_pull(request.agent, pull_filter, request.order, is_skipping=is_skipping)
         scan = self._create_scan(cursor, pull_filter, request.order, previous)
         self._scans[request.agent] = request, scan
+        self._failure_counts[request.agent] = self._node.fetcher.failed_transfer_count
         return scan
 
     async def _deliver_batch(
@@ -113,6 +121,7 @@ class Deliverer:
         )
         self._needs.record_batch(cursor.agent, batch)
         if batch:
+            self._failure_counts[request.agent] = self._node.fetcher.failed_transfer_count
             # R14: `handed` is durable before the response exists, so no crash can present these as unseen again. The
             # batch is stored with it, so a lost response can be repeated to the same process instead.
             await self._cursors.save([replace(cursor, session=Session(request.session, request.batch_number, flags))])

@@ -186,6 +186,10 @@ class SegmentFilter(msgspec.Struct, frozen=True, omit_defaults=True):
             and self._matches_time(add)
         )
 
+    def may_match(self, add: Add) -> bool:
+        """Like `matches`, but also True if it is uncertain whether the time of `add` is in the range."""
+        return self.matches(add) or msgspec.structs.replace(self, is_time_uncertain=True).matches(add)
+
     def _matches_time(self, add: Add) -> bool:
         """A prune deletes the matches, so every time at which the segment may have been saved must be in the range."""
         since, until = self.since, self.until
@@ -205,3 +209,4 @@ class ListSegments(Request[SegmentPage]):
     filter: SegmentFilter = SegmentFilter()
     page_token: str | None = None  # Valid only at the node that issued it.
     hub: Name | None = None  # A site forwards the request to this hub.
+    may_omit_uncertain: bool = False  # The caller handles `is_time_uncertain`, which earlier releases do not.
