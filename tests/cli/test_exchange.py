@@ -1,4 +1,5 @@
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import safetensors.numpy
@@ -74,3 +75,16 @@ def test_publish_reports_queued_files_when_the_outbox_fills(start_network, tmp_p
         np.savez(path, **create_arrays(1_000_000))
     results = run_publish(network, "liver", *paths, "--timeout", "1s", expected_exit_code=1)
     assert [result["status"] for result in results] == ["queued"]
+
+
+def test_publish_reports_queued_files_when_its_kit_is_reissued(start_network, tmp_path):
+    network = start_network(2, 1)
+    network.hubs[0].kill()
+    paths, kit_path = [tmp_path / "first.npz", tmp_path / "second.npz"], network.get_agent_kit()
+    for path in paths:
+        np.savez(path, **create_arrays())
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(run_publish, network, "liver", *paths, expected_exit_code=1)
+        wait_until(lambda: len(run_cli("outbox", "list", "--json", "--kit", kit_path).stdout.splitlines()) == 2)
+        run_cli("kit", "reissue", "--yes", "--kit", kit_path)
+        assert [result["status"] for result in future.result()[:1]] == ["queued"]

@@ -9,7 +9,7 @@ import click
 from replayhub.cli.options import agent_option, create_name_type, create_timeout_option, json_option, kit_option
 from replayhub.cli.output import Progress, escape_text, print_result
 from replayhub.client.connection import NodeConnection
-from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, UnavailableError, WaitTimeoutError
+from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
 from replayhub.units import format_count
 
 if TYPE_CHECKING:
@@ -39,13 +39,16 @@ def command(
     connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
     with Progress() as progress:
         receipts, handled_count, queue_error = _queue_files(connection, agent_name, files, task, progress)
-        with contextlib.suppress(WaitTimeoutError):
+        wait_error = None
+        try:
             for index, receipt in enumerate([] if queue_error else receipts.values()):
                 progress.show_message(f"Saved {index:,} of {len(receipts):,} segments")
                 with contextlib.suppress(SegmentPrunedError):
                     receipt.wait(timeout_seconds)
+        except ReplayHubError as error:
+            wait_error = None if isinstance(error, WaitTimeoutError) else error
     receipt_statuses = dict.fromkeys(receipts, "queued")
-    with contextlib.suppress(UnavailableError):  # The site has acknowledged that much, even if it is down now.
+    with contextlib.suppress(ReplayHubError):  # The site has acknowledged that much, even if requests fail now.
         for path, receipt in receipts.items():
             receipt_statuses[path] = receipt.status
     statuses = []
@@ -64,6 +67,8 @@ def command(
     ]
     if queue_error:
         failures.append(f"Stopped at {click.format_filename(files[handled_count])}: {queue_error}")
+    if wait_error and failures:
+        failures.append(f"Stopped waiting: {wait_error}")
     if failures:
         raise ReplayHubError(" ".join(failures))
 
