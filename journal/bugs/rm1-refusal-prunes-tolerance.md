@@ -18,3 +18,12 @@ an upload has three choices, and the other two were rejected on paper:
 - **Refuse it for ever.** That is the stall of [RT14](rt14-large-segments.md) and seed 427.
 - **Store it above the cap, and prune afterwards.** This would end RT14 and RM2 too. But an interrupted upload then leaves an
   unlisted replica above the cap, which no prune removes. With two hubs, that stops saving for segments of every size.
+
+A model tester noted that two attempts 5 s apart saved the segment before the fix, and now prune without saving it: the
+prune follows the second attempt, so saving takes a third. Two remedies were tried in the simulator:
+
+- **Drop the retry condition.** The two attempts then save the segment, and 12 are pruned. But a single refused attempt
+  prunes 3 and saves nothing, which is worse.
+- **Let the retry wait up to 10 s for the space.** That saved the segment, but stalled
+  `test_full_network_saves_large_segments_while_a_hub_is_down`.
+  A wait that ended with the prune failed that test too.

@@ -118,6 +118,8 @@ def test_handed_segments_are_downloaded_once():
 
 
 def test_lookahead_does_not_evict_the_handed_batch():
+    """Guards the `_batch_bytes` limit in `PullScan.request_downloads`, which prevents repeated downloads."""
+
     async def run_scenario(world):
         site, learner = set_cache_size(world, 8), Learner(world, "learner")
         await learner.pull_ids()
