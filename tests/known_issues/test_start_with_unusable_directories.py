@@ -7,19 +7,6 @@ from unittest.mock import Mock, patch
 import pytest
 
 from replayhub.store.disk import DiskVolume
-from tests.harness import wait_until
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Unlistable outbox: the site exits at its start")
-def test_site_starts_with_an_unlistable_outbox_shard(start_network):
-    [site] = start_network(2, 1).sites
-    site.kill()
-    path = site.data_path / "segments" / "00"
-    path.symlink_to(path)  # Unlike a mode of 000, the loop also fails for root.
-    site.start()
-    wait_until(lambda: not site.is_running or site.get_status())
-    if not site.is_running:
-        pytest.fail(f"{site.name} has exited: {site.log_path.read_text()[-200:]}")
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="Read-only cache: opening the volume stops the start")

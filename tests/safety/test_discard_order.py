@@ -6,13 +6,14 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from replayhub.errors import AgentFencedError, NotFoundError, UnavailableError
+from replayhub.errors import AgentFencedError, NotFoundError, StorageFullError, UnavailableError
 from replayhub.names import REPAIR_AGENT
 from replayhub.site.outbox import MAX_REPEAT_COUNT
 from replayhub.site.reporter import DISCARDS_KEY
 from replayhub.transport.messages.agent import Flush, OpenAgent
 from replayhub.transport.messages.replication import Discard
 from replayhub.transport.messages.safety import DiscardOutbox, ListOutbox, RemoveAgent
+from tests.harness.blocking_world import MIRROR_SECONDS
 from tests.harness.scripted_world import run_script
 from tests.simulation.disk import SimulatedFile
 
@@ -324,5 +325,66 @@ def test_restore_keeps_an_agent_that_a_rebuilt_site_never_knew(run_scenario):
         await site.process.start_task(site.node.reporter.sync_reports())
         await scenario.restore_site(backup, backup)
         assert [agent.name for agent in site.node.get_status().agents] == ["learner"]
+
+    run_scenario(script)
+
+
+@pytest.mark.parametrize(("decision", "expected"), [("publish_segment", "producer"), ("discard_segment", "deleted")])
+def test_republished_file_that_is_copied_without_its_record_is_held(run_scenario, decision, expected):
+    async def script(scenario):
+        await scenario.publish_segment()
+        backup = scenario.take_backup()
+        await scenario.discard_segment()
+        await scenario.publish_segment("second")
+        await asyncio.sleep(MIRROR_SECONDS)
+        backup[0].names.update(scenario.site.disk.durable.names)
+        await scenario.restore_site(backup, backup)
+        await scenario.restart_site()
+        assert await scenario.resume_uploads() == "held"
+        await getattr(scenario, decision)()
+        assert await scenario.resume_uploads() == expected
+
+    run_scenario(script)
+
+
+@pytest.mark.parametrize("has_reserve", [True, False])
+def test_refused_discard_on_a_full_disk_survives_a_restart(run_scenario, monkeypatch, has_reserve):
+    def fail_write(*_):
+        raise StorageFullError("The disk is full.")
+
+    async def script(scenario):
+        await scenario.publish_segment()
+        backup = scenario.take_backup()
+        scenario.world.partition_machines([scenario.site])
+        await scenario.restore_site(backup, backup)
+        scenario.site.disk.is_full = not has_reserve
+        with monkeypatch.context() as patch:
+            patch.setattr(scenario.site.node.durable_files.volume, "write_metadata", fail_write)
+            with pytest.raises(UnavailableError, match="recovering" if has_reserve else "full"):
+                await scenario.discard_segment()
+        scenario.site.disk.is_full = False
+        if not has_reserve:
+            await asyncio.sleep(MIRROR_SECONDS)
+        await scenario.restart_site()
+        assert await scenario.resume_uploads() == "held"
+        assert len(scenario.site.node.durable_files.volume.read_metadata("discards")) == 1
+
+    run_scenario(script)
+
+
+def test_discard_by_an_earlier_release_is_carried_over_with_the_outbox(run_scenario):
+    async def script(scenario):
+        empty_backup = scenario.take_backup()
+        await scenario.publish_segment()
+        backup = scenario.take_backup()
+        await scenario.discard_segment()
+        scenario.site.disk.durable = empty_backup[0]  # An earlier release wrote no discard file.
+        await scenario.restart_site()
+        last_state = scenario.take_backup()
+        scenario.site.crash()
+        for hub in scenario.world.hubs:
+            hub.node.reports._summaries.clear()
+        await scenario.restore_site(backup, backup, last_state)
+        assert await scenario.resume_uploads() == "deleted"
 
     run_scenario(script)

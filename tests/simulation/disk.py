@@ -17,6 +17,7 @@ class Inode:
     is_synced: bool = False
     has_failed_sync: bool = False  # As on Linux, later fsyncs then succeed without writing the lost pages.
     changed_ns: int = field(default_factory=lambda: next(_modification_times))
+    modified_time: float = 0.0
 
 
 @dataclass
@@ -31,7 +32,8 @@ class Directory:
             self.names.pop(name, None)
             if inode:
                 is_intact = inode.is_synced or generator.random() < 0.3
-                self.names[name] = Inode(inode.data if is_intact else bytes(len(inode.data)), is_synced=True)
+                data = inode.data if is_intact else bytes(len(inode.data))
+                self.names[name] = Inode(data, is_synced=True, modified_time=inode.modified_time)
         self.synced_names = dict(self.names)
 
     def holds_durably(self, name, data):
@@ -39,7 +41,10 @@ class Directory:
         return all(inode and inode.is_synced and inode.data == data for inode in inodes)
 
     def copy(self):
-        names = {name: Inode(inode.data, is_synced=True) for name, inode in self.names.items()}
+        names = {
+            name: Inode(inode.data, is_synced=True, modified_time=inode.modified_time)
+            for name, inode in self.names.items()
+        }
         return Directory(names, dict(names), dict(self.metadata))
 
 
@@ -110,7 +115,11 @@ class SimulatedVolume:
 
     def get_status(self, segment_id):
         inode = self.directory.names.get(segment_id)
-        return inode and FileStatus(len(inode.data), inode.changed_ns)
+        return inode and FileStatus(len(inode.data), inode.changed_ns, inode.modified_time)
+
+    def set_modified_time(self, segment_id, time):
+        if inode := self.directory.names.get(segment_id):
+            inode.modified_time = time
 
     def get_path(self, segment_id):
         return segment_id

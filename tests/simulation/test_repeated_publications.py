@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
-from replayhub.errors import OutboxFullError, StorageFullError
+from replayhub.errors import NotFoundError, OutboxFullError, StorageFullError
 from replayhub.transport.messages.agent import Flush, GetReceipts
+from replayhub.transport.messages.safety import AcknowledgeLosses, DiscardOutbox
+from tests.harness import create_arrays
 from tests.harness.scripted_world import run_script
 
 
@@ -78,9 +80,6 @@ def test_saved_segment_stays_saved(stopped_hub_count):
     assert run_script(script, hub_count=2) == (["saved"], 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="RC1: without an outbox file, a receipt follows the listing."
-)
 def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_its_file():
     async def script(world):
         segment_ids, site = await world.save_segments(1), world.sites[0]
@@ -93,3 +92,22 @@ def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_its_file():
         return await world.create_channel(site).call(GetReceipts(segment_ids))
 
     assert run_script(script, hub_count=2) != ["saved"]
+
+
+@pytest.mark.parametrize("request_type", [AcknowledgeLosses, DiscardOutbox])
+def test_only_an_upload_saves_a_repeat_whose_file_was_lost(world, request_type):
+    agent, arrays = world.open_agent(), create_arrays()
+    agent.publish(arrays, "liver").wait()
+    world.advance_time(10)
+    world.partition_machines([world.site])
+    receipt = agent.publish(arrays, "liver")
+    world.site.disk.durable.names.clear()
+    world.advance_time(20)
+    with pytest.raises(NotFoundError, match="lost 1 unsaved segment"):
+        agent.flush()
+    world.call_node(world.site, request_type([receipt.segment_id]))
+    with pytest.raises(NotFoundError):
+        receipt.wait()
+    world.network.dropped_pairs.clear()
+    agent.publish(arrays, "liver").wait(300)
+    assert receipt.status == "saved"

@@ -13,7 +13,7 @@ from replayhub.cli.output import Progress, format_json, format_table, print_resu
 from replayhub.client.connection import Deadline, NodeConnection
 from replayhub.client.listing import iterate_pages
 from replayhub.client.selectors import UsedNames, check_names, iterate_site_names
-from replayhub.errors import NotFoundError, UnavailableError, UnreachableError
+from replayhub.errors import NotFoundError, ReplayHubError, UnavailableError, UnreachableError
 from replayhub.names import validate_segment_id
 from replayhub.transport.messages.safety import (
     AcknowledgeLosses,
@@ -26,6 +26,11 @@ from replayhub.transport.messages.status import ListSegments
 from replayhub.units import format_age, format_count, format_size
 
 DISCARD_BATCH_SIZE = 64
+INTERRUPTION_NOTICE = "Selected these IDs. If this command is interrupted, repeat it with them instead of selectors:"
+UNCONFIRMED_NOTICE = (
+    "The site did not confirm these, which may be deleted and still need a prune. "
+    "Run 'replayhub outbox discard ID...' for them:"
+)
 
 _timeout_option = options.create_timeout_option("15s", "the site node")
 
@@ -132,32 +137,45 @@ def discard_entries(
     defers_check = bool(tasks or agent_names) and not _can_list_segments(connection)
     if not defers_check:
         check_names(tasks, agent_names, used_names)
+    candidates = [entry for entry in entries if not agent_name or agent_name in entry.agents]
     selected_ids = sorted(set(segment_ids)) or [
-        entry.id
-        for entry in entries
-        if (not tasks or entry.task in tasks)
-        and (not agent_name or agent_name in entry.agents)
-        and (not only_held or entry.hold_reason)
+        entry.id for entry in candidates if (not tasks or entry.task in tasks) and (not only_held or entry.hold_reason)
     ]
     if selected_ids and not is_confirmed:
         require_confirmation(f"Discard {format_count(len(selected_ids), 'segment')}? This cannot be undone.")
+    if selected_ids and not segment_ids:  # Before any deletion, because a signal or a lost response hides the result.
+        click.echo("\n".join([INTERRUPTION_NOTICE, *selected_ids]), err=True)
+    result = _discard_batches(connection, selected_ids, as_json=as_json)
+    if (tasks or only_held) and (unreadable_ids := [entry.id for entry in candidates if entry.task is None]):
+        raise ReplayHubError(
+            "These segments may match --task or --held, and were not discarded, because their files are unreadable "
+            f"or missing. Discard them by ID: {' '.join(unreadable_ids)}"
+        )
+    if defers_check:
+        check_names(tasks, agent_names, used_names)
+    if result.needs_prune_ids:
+        raise SystemExit(1)
+
+
+def _discard_batches(connection: NodeConnection, selected_ids: list[str], *, as_json: bool) -> DiscardResult:
+    """Discard `selected_ids`, and print the result, also after a failure."""
     result = DiscardResult([], [])
     starts = range(0, len(selected_ids), DISCARD_BATCH_SIZE)
     requests = [DiscardOutbox(selected_ids[start : start + DISCARD_BATCH_SIZE]) for start in starts]
     try:
         with Progress() as progress:
             while requests:
-                deadline = Deadline(timeout_seconds)
+                deadline = Deadline(connection.timeout_seconds)
                 batch = connection.retry(partial(_send_next_request, connection, requests, deadline), deadline)
                 result.discarded_ids += batch.discarded_ids
                 result.needs_prune_ids += batch.needs_prune_ids
                 progress.show_message(f"Discarded {len(result.discarded_ids):,} of {len(selected_ids):,}")
     finally:  # The IDs that need a prune are no longer listed, so a later failure must not hide them.
         print_result(result, _describe_result(result), as_json=as_json)
-    if defers_check:
-        check_names(tasks, agent_names, used_names)
-    if result.needs_prune_ids:
-        raise SystemExit(1)
+        if requests:
+            unconfirmed_ids = [segment_id for request in requests for segment_id in request.ids]
+            click.echo("\n".join([UNCONFIRMED_NOTICE, *unconfirmed_ids]), err=True)
+    return result
 
 
 def _can_list_segments(connection: NodeConnection) -> bool:

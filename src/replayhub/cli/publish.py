@@ -9,7 +9,7 @@ import click
 from replayhub.cli.options import agent_option, create_name_type, create_timeout_option, json_option, kit_option
 from replayhub.cli.output import Progress, escape_text, print_result
 from replayhub.client.connection import NodeConnection
-from replayhub.errors import InvalidRequestError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
+from replayhub.errors import InvalidRequestError, NotFoundError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
 from replayhub.units import format_count
 
 if TYPE_CHECKING:
@@ -18,6 +18,7 @@ if TYPE_CHECKING:
 _FAILURE_DESCRIPTIONS = {
     "invalid": "invalid, and not published",
     "queued": "not saved within the timeout; the site keeps retrying",
+    "missing": "lost or discarded from the outbox, and not saved",
     "pruned": "pruned, and can never be published again",
 }
 
@@ -43,14 +44,17 @@ def command(
         try:
             for index, receipt in enumerate([] if queue_error else receipts.values()):
                 progress.show_message(f"Saved {index:,} of {len(receipts):,} segments")
-                with contextlib.suppress(SegmentPrunedError):
+                with contextlib.suppress(SegmentPrunedError, NotFoundError):
                     receipt.wait(timeout_seconds)
         except ReplayHubError as error:
             wait_error = None if isinstance(error, WaitTimeoutError) else error
     receipt_statuses = dict.fromkeys(receipts, "queued")
     with contextlib.suppress(ReplayHubError):  # The site has acknowledged that much, even if requests fail now.
         for path, receipt in receipts.items():
-            receipt_statuses[path] = receipt.status
+            try:
+                receipt_statuses[path] = receipt.status
+            except NotFoundError:
+                receipt_statuses[path] = "missing"
     statuses = []
     for path in files[:handled_count]:
         segment_id, status = (

@@ -1,10 +1,11 @@
 """Deletes unsaved segments on request, and keeps a restored backup from uploading them."""
 
 import asyncio
+import contextlib
 from collections import Counter
 
 from replayhub.catalog.database import Transaction
-from replayhub.errors import UnavailableError
+from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
 from replayhub.node.placement import COPY_COUNT
@@ -35,7 +36,7 @@ class Discarder:
                 ids_by_discard = {item.create_discard(): item.segment_id for item in publications}
                 await self._record_discards(list(ids_by_discard))
                 await self._records.store_discards(list(ids_by_discard))
-            discarded_ids = await self._egress.discard_entries(segment_ids)
+            discarded_ids = await self._egress.discard_entries(segment_ids, is_requested=True)
         reports = await self._reporter.sync_reports() if discarded_ids else []
         counts = Counter(item for report in reports for item in set(report.discards))
         # A backup may hold these entries. A restored site reads the reports of all hubs but one before it uploads
@@ -57,6 +58,8 @@ class Discarder:
     async def reconcile_outbox(self) -> None:
         """Apply the stored discards to the files of this start, and unblock segments that need no decision."""
         async with self._lock:
+            with contextlib.suppress(StorageFullError):  # The deletions below may free the disk.
+                await self._records.store_discards([])
             if not self._has_applied_stored:
                 await self._egress.discard_entries(self._find_affected([]))
                 self._has_applied_stored = True
@@ -103,6 +106,7 @@ class Discarder:
             applied_prefixes = {segment_id[:ID_PREFIX_LENGTH] for segment_id in affected_ids}
             untrusted.sort(key=lambda discard: discard.id_prefix not in applied_prefixes)
             await self._record_discards(local_discards + untrusted, are_untrusted=True)
+            await self._records.store_discards(self.list_discards())
 
     async def _adopt_discards(self, discards: list[Discard]) -> list[str]:
         """Apply the `discards` of hubs to the records, and return the IDs of the affected entries."""

@@ -75,6 +75,10 @@ class Egress:
         if self._node.catalog.get_add(segment_id) is None:
             self._sent_ids.add(segment_id)
 
+    def presume_sent(self, segment_ids: list[str]) -> None:
+        """Call for entries of an earlier process that were found after the start."""
+        self._sent_ids.update(segment_ids)
+
     async def release_held_entries(self) -> None:
         """Have held entries checked again after each change of the settings."""
         catalog = self._node.catalog
@@ -86,10 +90,10 @@ class Egress:
                 self.held_ids.clear()
                 self._outbox.changed.notify()
 
-    async def discard_entries(self, segment_ids: list[str]) -> list[str]:
+    async def discard_entries(self, segment_ids: list[str], *, is_requested: bool = False) -> list[str]:
         discarded_ids = []
         for segment_id in segment_ids:
-            if await self._outbox.remove_discarded(segment_id):
+            if await self._outbox.remove_discarded(segment_id, is_requested=is_requested):
                 # From this step on no attempt can start, and every earlier one is in `_sent_ids` or in the catalog.
                 self._discarded_ids.add(segment_id)
                 self.held_ids.discard(segment_id)

@@ -9,10 +9,9 @@ from dataclasses import dataclass, field
 from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal, gather_all
 from replayhub.errors import LimitExceededError, NotFoundError, OutboxFullError, StorageFullError, UnavailableError
-from replayhub.names import UNKNOWN_NAME
 from replayhub.node.base import Node
 from replayhub.segment.header import validate_size
-from replayhub.site.publication_records import ID_PREFIX_LENGTH, Publication, PublicationRecords
+from replayhub.site.publication_records import ID_PREFIX_LENGTH, UNRECORDED_AGENT, Publication, PublicationRecords
 from replayhub.site.repeats import RepeatedPublications
 from replayhub.site.reporter import DISCARDS_KEY
 from replayhub.store.incoming import IncomingSegment
@@ -29,7 +28,6 @@ logger = logging.getLogger(__name__)
 MAX_ENTRY_COUNT = 100_000
 FULL_WAIT_SECONDS = 1.0
 MAX_NAMED_LOSS_COUNT = 20
-UNKNOWN_AGENT = UNKNOWN_NAME  # For a file whose record and row were lost. Any agent may have published it.
 MAX_REPEAT_COUNT = 16  # Records of one segment by one agent. A backup with only an evicted one is blocked, not deleted.
 HAS_RECORDS_KEY = "has_publication_records"
 
@@ -41,7 +39,12 @@ CREATE TABLE IF NOT EXISTS unsaved_segments (id BLOB PRIMARY KEY, size INTEGER N
 _INSERT_UNSAVED = """
 INSERT INTO unsaved_segments VALUES (unhex(?1), ?2) ON CONFLICT DO UPDATE SET size = ?2 WHERE size != ?2
 """
-_INSERT_PUBLICATION = "INSERT OR REPLACE INTO publications VALUES (unhex(?), ?, 'queued', ?)"
+_INSERT_PUBLICATION = """
+INSERT INTO publications VALUES (unhex(?1), ?2, 'queued', ?3)
+ON CONFLICT DO UPDATE SET time = ?3, status = iif(status = 'unknown', status, 'queued')
+"""
+# An add or outcome that precedes a repeat is no evidence of replicas now (R4). `complete_entry` resets this status.
+_INVALIDATE_OUTCOME = "UPDATE publications SET status = 'unknown' WHERE id = unhex(?)"
 _DELETE_UNSAVED = "DELETE FROM unsaved_segments WHERE id = unhex(?)"
 
 
@@ -61,13 +64,15 @@ class OutboxEntry:
 
     def set_publications(self, publications: list[Publication]) -> None:
         """Attribute the upload to the first known publisher after the latest discard."""
-        first = min(publications, key=lambda item: (item.agent == UNKNOWN_AGENT, -len(item.earlier_nonces), item.time))
+        first = min(
+            publications, key=lambda item: (item.agent == UNRECORDED_AGENT, -len(item.earlier_nonces), item.time)
+        )
         self.publications = publications
-        self.upload, self.time = Upload(self.upload.id, self.upload.size, first.agent), first.time
+        self.upload, self.time = Upload(self.upload.id, self.upload.size, first.reported_agent), first.time
 
     @property
     def agent_names(self) -> set[str]:
-        return {publication.agent for publication in self.publications}
+        return {publication.reported_agent for publication in self.publications}
 
     @property
     def has_local_fault(self) -> bool:
@@ -75,7 +80,7 @@ class OutboxEntry:
         return self.is_unreadable or self.status != "queued"
 
     def may_belong_to(self, agent_name: str) -> bool:
-        return not self.agent_names.isdisjoint({agent_name, UNKNOWN_AGENT})
+        return any(publication.agent in {agent_name, UNRECORDED_AGENT} for publication in self.publications)
 
 
 class Outbox:
@@ -91,6 +96,7 @@ class Outbox:
         self.entries: dict[str, OutboxEntry] = {}
         self.lost_entries: dict[str, OutboxEntry] = {}
         self.arrivals: dict[IncomingSegment, Upload] = {}  # Publications in progress, until the uploader takes them.
+        self.listing_errors: dict[str, str] = {}  # By shard, until this process has listed it.
         self.used_bytes = 0
         self.changed = Signal()
         self._node = node
@@ -99,7 +105,7 @@ class Outbox:
         self.capacity_bytes = capacity_bytes
         self._locks = KeyedLock()
         discards = node.database.get_value(DISCARDS_KEY, list[Discard]) or []
-        self.records = PublicationRecords(self._files, discards)
+        self.records = PublicationRecords(self._files, node.database, discards)
         self.repeats = RepeatedPublications(node)
         self._incomplete_ids: list[str] = []  # Loaded entries that lack a record or a row.
         self._pruned_ids: list[str] = []
@@ -109,10 +115,11 @@ class Outbox:
     def _load_entries(self, database_discards: set[Discard]) -> None:
         volume, recorded = self._files.volume, self.records.read_publications()
         sizes = dict(self._database.query("SELECT lower(hex(id)), size FROM unsaved_segments"))
-        file_ids = {segment_id for shard in SHARDS for segment_id in volume.list_ids(shard)}
+        file_ids = {segment_id for shard in SHARDS for segment_id in self._list_shard(shard, self.listing_errors)}
         is_upgrade = not self._database.get_value(HAS_RECORDS_KEY, bool)
         entries = []
-        for segment_id in sorted({*sizes, *file_ids, *recorded, *volume.list_ids(QUARANTINE)}):
+        quarantined_ids = self._list_shard(QUARANTINE, self.listing_errors)
+        for segment_id in sorted({*sizes, *file_ids, *recorded, *quarantined_ids}):
             rows = self._read_publication_rows(segment_id)
             # An earlier release wrote no records. Its discards deleted both the file and the `unsaved_segments` row, so
             # that row follows the database's discards. So does the file, if the directory was not restored.
@@ -126,15 +133,43 @@ class Outbox:
                 names = {item.file_name for item in publications}
                 publications += [row for row in rows[-1:] if row.file_name not in names]
             status = volume.get_status(segment_id)
-            upload = Upload(segment_id, sizes.get(segment_id, status.size if status else 0), UNKNOWN_AGENT)
+            upload = Upload(segment_id, sizes.get(segment_id, status.size if status else 0), UNRECORDED_AGENT)
             entry = OutboxEntry(upload, self._node.environment.get_wall_time(), publications)
             entries.append(entry)
-            if segment_id not in recorded or not entry.agent_names <= {UNKNOWN_AGENT, *(row.agent for row in rows)}:
+            row_agents = {UNRECORDED_AGENT, *(row.agent for row in rows)}
+            if segment_id not in recorded or any(item.agent not in row_agents for item in entry.publications):
                 self._incomplete_ids.append(segment_id)
         for entry in sorted(entries, key=lambda entry: entry.time):
             self._insert_entry(entry.upload, entry.publications)
-            if entry.upload.id not in file_ids:
+            if entry.upload.id not in file_ids and entry.upload.id[:2] not in self.listing_errors:
                 self._mark_lost(entry.upload.id)
+
+    def _list_shard(self, shard: str, errors: dict[str, str]) -> list[str]:
+        try:
+            return self._files.volume.list_ids(shard)
+        except DiskError as error:
+            errors[shard] = f"The directory data/segments/{shard} cannot be listed. {error}"
+            return []
+
+    async def retry_listing(self, shard: str) -> list[str]:
+        """List a shard of `listing_errors` again. Queue the files without a record or row, and return their IDs."""
+        errors: dict[str, str] = {}
+        segment_ids = await self._files.run_blocking(lambda: self._list_shard(shard, errors))
+        if not errors:
+            del self.listing_errors[shard]
+        known_ids, queued_ids = {*self.entries, *self.lost_entries, *self._files.incoming_ids}, []
+        for segment_id in segment_ids:
+            if segment_id not in known_ids and (status := self._files.volume.get_status(segment_id)):
+                upload, rows = (
+                    Upload(segment_id, status.size, UNRECORDED_AGENT),
+                    self._read_publication_rows(segment_id),
+                )
+                self._insert_entry(
+                    upload, OutboxEntry(upload, self._node.environment.get_wall_time(), rows).publications
+                )
+                self._incomplete_ids.append(segment_id)
+                queued_ids.append(segment_id)
+        return queued_ids
 
     def _read_publication_rows(self, segment_id: str) -> list[Publication]:
         sql = "SELECT agent, time FROM publications WHERE id = unhex(?) ORDER BY time"
@@ -145,7 +180,7 @@ class Outbox:
         while segment_ids := self._incomplete_ids[:MAX_BATCH_ID_COUNT]:
             async with self._locks.hold(*segment_ids):
                 publications = self.list_publications(segment_ids)
-                await self._insert_rows([item for item in publications if item.agent != UNKNOWN_AGENT])
+                await self._insert_rows([item for item in publications if item.agent != UNRECORDED_AGENT])
                 await self.records.store_publications(publications)
             del self._incomplete_ids[: len(segment_ids)]
         if not self._database.get_value(HAS_RECORDS_KEY, bool):
@@ -196,18 +231,33 @@ class Outbox:
             raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self.capacity_bytes} bytes.")
         await self._node.cache.reclaim_space(0, extra_disk_bytes=upload.size)
         await self._wait_for_space(upload.id, upload.size)
-        time = self._node.environment.get_wall_time()
+        time, was_saved = self._node.environment.get_wall_time(), self._was_saved(upload.id)
         try:
             async with self._announce_arrival(upload) as incoming:
                 await incoming.receive(chunks)
                 async with self._locks.hold(upload.id):
-                    await self._store_publication(incoming, upload, time)
+                    await self._store_publication(incoming, upload, time, was_saved=was_saved)
         except StorageFullError as error:
             raise OutboxFullError(f"The outbox of {self._node.name} has no space. {error}") from error
         # The verified file and its name are synced, and every start queues all such files again.
         return UploadResult("queued")
 
-    async def _store_publication(self, incoming: IncomingSegment, upload: Upload, time: float) -> None:
+    def _was_saved(self, segment_id: str) -> bool:
+        is_listed = bool(self._node.catalog.look_up([segment_id], skip_damaged_adds=True).adds)
+        return is_listed or self._has_row_status(segment_id, "saved")
+
+    def _has_row_status(self, segment_id: str, status: PublicationStatus) -> bool:
+        sql = "SELECT 1 FROM publications WHERE id = unhex(?) AND status = ?"
+        return bool(self._database.query(sql, segment_id, status))
+
+    async def _store_publication(
+        self, incoming: IncomingSegment, upload: Upload, time: float, *, was_saved: bool
+    ) -> None:
+        def record_unsaved(transaction: Transaction) -> None:
+            transaction.execute(_INSERT_UNSAVED, upload.id, upload.size)
+            if was_saved:
+                transaction.execute(_INVALIDATE_OUTCOME, upload.id)
+
         nonces = self.records.get_discard_nonces(upload.id)
         publication = Publication(upload.id, upload.agent, time, nonces, is_from_this_process=True)
         repeats = [item for item in self.list_publications([upload.id]) if item.agent == upload.agent]
@@ -220,7 +270,8 @@ class Outbox:
             # These report a missing file as a loss, so they are written after its name and before its receipt.
             await gather_all(
                 self.records.store_publications([publication]),
-                self._database.execute(_INSERT_UNSAVED, upload.id, upload.size),
+                self._database.write(record_unsaved),
+                self._files.run_blocking(lambda: self._files.volume.set_modified_time(upload.id, publication.time)),
             )
         except (UnavailableError, asyncio.CancelledError):
             if upload.id not in self.entries and self._files.volume.get_status(upload.id):
@@ -310,10 +361,11 @@ class Outbox:
         self._remove_entry(segment_id)
 
     async def resolve_losses(self, segment_ids: list[str]) -> None:
-        """Forget those of the lost `segment_ids` that the catalog lists as saved or pruned."""
+        """Forget those of the lost `segment_ids` that are pruned, or were saved only after their publication."""
         lookup = self._node.catalog.look_up(segment_ids)
         for segment_id in [*lookup.adds, *lookup.prunes]:
-            await self.forget_loss(segment_id)
+            if segment_id in lookup.prunes or not self._has_row_status(segment_id, "unknown"):
+                await self.forget_loss(segment_id)
 
     async def forget_loss(self, segment_id: str) -> bool:
         """Stop reporting a segment as lost, and return whether it was."""
@@ -324,12 +376,17 @@ class Outbox:
             del self.lost_entries[segment_id]
             return True
 
-    async def remove_discarded(self, segment_id: str) -> bool:
-        """Remove the discarded publications of a queued or lost entry, and return whether that deleted the entry."""
+    async def remove_discarded(self, segment_id: str, *, is_requested: bool) -> bool:
+        """Remove the discarded publications of a queued or lost entry, and return whether that deleted the entry.
+
+        `is_requested` means that the user is discarding the present file. Otherwise, a stored discard is repeated.
+        """
         async with self._locks.hold(segment_id):
             entry = self.entries.get(segment_id) or self.lost_entries.get(segment_id)
             if entry is None:
                 return False
+            if not is_requested and all(map(self.records.is_discarded, entry.publications)):
+                await self._record_unmatched_file(entry)
             discarded = list(filter(self.records.is_discarded, entry.publications))
             if discarded != entry.publications:
                 await self._remove_publications(entry, discarded)
@@ -339,6 +396,20 @@ class Outbox:
             if not self.lost_entries.pop(segment_id, None):
                 self._remove_entry(segment_id)
             return True
+
+    async def _record_unmatched_file(self, entry: OutboxEntry) -> None:
+        """Add a publication of unknown order if none of `entry` wrote its file, which may follow the discard (P1)."""
+        status = self._files.volume.get_status(entry.upload.id)
+        if status is None and not self._files.is_absent(entry.upload.id):
+            time = self._node.environment.get_wall_time()
+        elif status and not any(item.matches_file(status.modified_time) for item in entry.publications):
+            time = abs(status.modified_time)
+        else:
+            return
+        publication = Publication(entry.upload.id, UNRECORDED_AGENT, time)
+        with contextlib.suppress(StorageFullError):  # The next start compares the file again.
+            await self.records.store_publications([publication])
+        entry.set_publications([*entry.publications, publication])
 
     async def _delete_durably(self, segment_id: str) -> None:
         def delete_and_sync() -> None:
@@ -384,7 +455,9 @@ class Outbox:
 
         await self.changed.wait_until(lambda: "queued" not in get_entry_statuses().values(), request.wait_seconds)
         lookup = self._node.catalog.look_up(request.ids)
-        sql = f"SELECT lower(hex(id)), status FROM publications WHERE {ID_IN_LIST} AND status != 'queued'"
+        sql = (
+            f"SELECT lower(hex(id)), status FROM publications WHERE {ID_IN_LIST} AND status != 'queued' ORDER BY status"
+        )
         statuses: dict[str, PublicationStatus] = dict.fromkeys(lookup.adds, "saved")
         statuses.update(self._database.query(sql, encode_list(request.ids)))
         statuses.update(get_entry_statuses())

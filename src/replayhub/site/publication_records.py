@@ -5,7 +5,8 @@ one publication, and a publication lists the discards of its segment that preced
 their order is unknown. Each record is a file with a unique name, so merging two directories yields their union.
 """
 
-import contextlib
+import asyncio
+import logging
 import re
 from collections import defaultdict
 from collections.abc import Iterable
@@ -13,14 +14,19 @@ from dataclasses import dataclass
 
 from blake3 import blake3
 
-from replayhub.errors import StorageFullError
-from replayhub.names import NAME_PATTERN
+from replayhub.catalog.database import Database
+from replayhub.errors import UnavailableError
+from replayhub.names import NAME_PATTERN, UNKNOWN_NAME
 from replayhub.store.files import SegmentFiles
 from replayhub.transport.messages.replication import Discard
+
+logger = logging.getLogger(__name__)
 
 ID_PREFIX_LENGTH = 16
 PUBLICATIONS_DIRECTORY = "publications"
 DISCARDS_DIRECTORY = "discards"
+UNWRITTEN_DISCARDS_KEY = "unwritten_discards"
+UNRECORDED_AGENT = "_"  # For a file whose record and row were lost. Any agent may have published it.
 
 _PUBLICATION_NAME = re.compile(r"([0-9a-f]{16})\.([0-9a-f]{48})\.([0-9]+\.[0-9]{6})\.(.+)")
 _DISCARD_NAME = re.compile(r"([0-9a-f]{16})\.(-?[0-9]{1,19})")
@@ -43,6 +49,14 @@ class Publication:
     def file_name(self) -> str:
         return f"{self.segment_id[:ID_PREFIX_LENGTH]}.{self.segment_id[ID_PREFIX_LENGTH:]}.{self.time:.6f}.{self.agent}"
 
+    @property
+    def reported_agent(self) -> str:
+        return UNKNOWN_NAME if self.agent == UNRECORDED_AGENT else self.agent
+
+    def matches_file(self, modified_time: float) -> bool:
+        """Return whether this publication wrote the file with `modified_time`, which `tar` truncates to seconds."""
+        return f"{modified_time:.6f}" == f"{self.time:.6f}" or modified_time == int(self.time)
+
     def create_discard(self) -> Discard:
         """Return the discard that names this publication. Its row in `publications` yields the same one."""
         digest = blake3(self.file_name.encode()).digest(8)
@@ -50,12 +64,20 @@ class Publication:
 
 
 class PublicationRecords:
-    def __init__(self, files: SegmentFiles, database_discards: list[Discard]) -> None:
+    def __init__(self, files: SegmentFiles, database: Database, database_discards: list[Discard]) -> None:
+        self._database = database
         self._files = files
         self._volume = files.volume
         self._nonces_by_prefix: defaultdict[str, set[int]] = defaultdict(set)
         matches = filter(None, map(_DISCARD_NAME.fullmatch, self._volume.read_metadata(DISCARDS_DIRECTORY)))
-        self.add_discards([*database_discards, *(Discard(match[1], int(match[2])) for match in matches)])
+        written = [Discard(match[1], int(match[2])) for match in matches]
+        self._database_unwritten = database.get_value(UNWRITTEN_DISCARDS_KEY, list[Discard]) or []
+        discards = [*database_discards, *self._database_unwritten, *written]
+        self._written_discards = set(written)
+        # An earlier release kept its discards only in the database.
+        self._unwritten_discards = {item: None for item in discards if item not in self._written_discards}
+        self._lock = asyncio.Lock()
+        self.add_discards(discards)
 
     def list_discards(self) -> list[Discard]:
         return [Discard(prefix, nonce) for prefix, nonces in self._nonces_by_prefix.items() for nonce in sorted(nonces)]
@@ -78,15 +100,32 @@ class PublicationRecords:
             self._nonces_by_prefix[discard.id_prefix].add(discard.nonce)
 
     async def store_discards(self, discards: list[Discard]) -> None:
+        """Apply `discards` durably, and retry the files of earlier ones."""
         self.add_discards(discards)
-        with contextlib.suppress(StorageFullError):  # A discard must be able to free a full disk.
-            await self._write_files(DISCARDS_DIRECTORY, {f"{item.id_prefix}.{item.nonce}": b"" for item in discards})
+        async with self._lock:
+            self._unwritten_discards.update({item: None for item in discards if item not in self._written_discards})
+            names = [f"{item.id_prefix}.{item.nonce}" for item in self._unwritten_discards]
+            try:  # A reported `id_prefix` can be any string. An invalid one matches no segment, and must not be a path.
+                await self._write_files(DISCARDS_DIRECTORY, dict.fromkeys(filter(_DISCARD_NAME.fullmatch, names), b""))
+            except UnavailableError as error:  # A discard must be able to free a full disk. The database has a reserve.
+                if not self._database_unwritten:
+                    logger.warning(
+                        "Files in segments/%s were not written, and will be retried: %s", DISCARDS_DIRECTORY, error
+                    )
+            else:
+                self._written_discards.update(self._unwritten_discards)
+                self._unwritten_discards.clear()
+            if (unwritten := list(self._unwritten_discards)) != self._database_unwritten:
+                await self._database.set_value(UNWRITTEN_DISCARDS_KEY, unwritten)
+                self._database_unwritten = unwritten
 
     def read_publications(self) -> dict[str, list[Publication]]:
         """Return the stored publications by segment ID. Damaged content only makes an order unknown."""
         publications: dict[str, list[Publication]] = {}
         for name, content in self._volume.read_metadata(PUBLICATIONS_DIRECTORY).items():
-            if (match := _PUBLICATION_NAME.fullmatch(name)) and NAME_PATTERN.match(match[4]):
+            if (match := _PUBLICATION_NAME.fullmatch(name)) and (
+                match[4] == UNRECORDED_AGENT or NAME_PATTERN.match(match[4])
+            ):
                 nonces = frozenset(map(int, re.findall(rb"-?[0-9]{1,20}", content)))
                 publication = Publication(match[1] + match[2], match[4], float(match[3]), nonces)
                 publications.setdefault(publication.segment_id, []).append(publication)

@@ -210,7 +210,7 @@ class DiskVolume:
             status = os.stat(self.get_path(segment_id))  # noqa: PTH116 - runs once for each delivery.
         except OSError:
             return None
-        return FileStatus(status.st_size, status.st_ctime_ns)  # Unlike st_mtime, a writer cannot reset it.
+        return FileStatus(status.st_size, status.st_ctime_ns, status.st_mtime)  # No writer can reset st_ctime.
 
     @translate_os_errors()
     def get_free_bytes(self) -> int:
@@ -230,6 +230,10 @@ class DiskVolume:
         return sorted(name for name in names if shard in (name[:2], QUARANTINE) and is_segment_id(name))
 
     @translate_os_errors()
+    def set_modified_time(self, segment_id: str, time: float) -> None:
+        os.utime(self.get_path(segment_id), (time, time))
+
+    @translate_os_errors()
     def sync_file(self, segment_id: str) -> None:
         sync_path(self.get_path(segment_id))
 
@@ -244,6 +248,8 @@ class DiskVolume:
             paths = sorted((self.root / directory).iterdir())
         except FileNotFoundError:
             return {}
+        except OSError as error:
+            raise DiskError(f"The directory {self.root / directory} cannot be listed: {error.strerror}.") from error
         contents = {}
         for path in paths:
             try:

@@ -22,6 +22,7 @@ class DiskError(UnavailableError):
 class FileStatus(NamedTuple):
     size: int
     changed_ns: int
+    modified_time: float
 
 
 class ReadableFile(Protocol):
@@ -76,6 +77,8 @@ class Volume(Protocol):
 
     def list_ids(self, shard: str) -> list[str]:
         """Return the IDs that start with `shard`, in order; for QUARANTINE, those of the quarantined files."""
+
+    def set_modified_time(self, segment_id: str, time: float) -> None: ...
 
     def sync_file(self, segment_id: str) -> None:
         """Make the content of a named file durable."""
