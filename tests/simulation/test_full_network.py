@@ -192,10 +192,7 @@ def test_upload_that_no_prune_would_admit_prunes_nothing_within_the_tolerance():
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
 
 
-RETRIED_UPLOAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="RM1: a retry suspends the tolerance.")
-
-
-@pytest.mark.parametrize("delays_seconds", [[0], [0, 0], pytest.param([0, 5], marks=RETRIED_UPLOAD)])
+@pytest.mark.parametrize("delays_seconds", [[0], [0, 0], [0, 5]])
 def test_abandoned_upload_prunes_nothing_within_the_tolerance(delays_seconds):
     async def run_scenario(world):
         await world.save_segments(92_200 // world.create_upload(0).size)
@@ -246,3 +243,23 @@ def test_interrupted_uploads_that_fill_the_transit_space_are_completed():
         await upload_until_saved(world, uploads[16])
 
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="RM2: below the limit, only one hub has space for a copy.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RM1: the prune precedes the retry's transfer.")
+def test_interrupted_retry_prunes_nothing_within_the_tolerance():
+    async def send_truncated_body():
+        yield b"\0"
+        await asyncio.sleep(1)
+        raise UnavailableError("The sender has stopped.")
+
+    async def run_scenario(world):
+        await world.save_segments(92_200 // world.create_upload(0).size)
+        upload = create_sized_upload(world, 0, 9000)
+        for _ in range(2):
+            with contextlib.suppress(StorageFullError, UnavailableError):
+                await world.hubs[0].node.uploads.save_segment(upload, send_truncated_body())
+            await asyncio.sleep(30)
+        return world.oracle.pruned_ids
+
+    assert not run_script(run_scenario, hub_count=2, storage_cap=100_000)

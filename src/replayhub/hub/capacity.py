@@ -44,6 +44,11 @@ def compute_excess(totals: Totals, limit_bytes: float, *, has_tolerance: bool = 
     return math.ceil(totals.live_bytes - limit_bytes) if totals.live_bytes > limit_bytes + tolerance_bytes else 0
 
 
+def estimate_freed_bytes(totals: Totals, limit_bytes: float) -> float:
+    """Return the bytes that a prune down to `limit_bytes` may free. It removes whole segments."""
+    return totals.live_bytes - limit_bytes + totals.live_bytes / max(1, totals.live_count)
+
+
 def compute_drain_excess(totals: Totals, hub_sizes: Iterable[float]) -> int:
     """Return the bytes that do not fit on `hub_sizes` with transit space. It is 0 within their `compute_limit`."""
     return compute_excess(totals, (1 - TRANSIT_FRACTION) * compute_storable_bytes(hub_sizes))

@@ -101,9 +101,8 @@ class Retention:
     def _has_tolerance(self, totals: Totals) -> bool:
         """The tolerance occupies transit space, so it does not apply while that keeps a refused upload out."""
         # R10: the upload itself never counts, so only saved segments above the limit are pruned.
-        excess_bytes = totals.live_bytes - capacity.compute_prune_limit(self._catalog.settings)
-        rounding_bytes = totals.live_bytes / max(1, totals.live_count)  # A prune removes whole segments.
-        return not self._uploads.can_admit_refused(excess_bytes + rounding_bytes)
+        limit_bytes = capacity.compute_prune_limit(self._catalog.settings)
+        return not self._uploads.can_admit_refused(capacity.estimate_freed_bytes(totals, limit_bytes))
 
     def _compute_excess(self, totals: Totals, *, has_tolerance: bool) -> int:
         # R10: a pending prune has not reduced `totals` yet, so a second one would remove the same excess twice. An

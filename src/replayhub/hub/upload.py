@@ -1,5 +1,6 @@
 """The two-hub upload (P1, R4)."""
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterable, AsyncIterator
 
@@ -7,6 +8,7 @@ import msgspec
 
 from replayhub.concurrency import gather_all, get_time
 from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.hub import capacity
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replicas import ReplicaStore
@@ -23,6 +25,8 @@ from replayhub.transport.messages.base import Upload, UploadResult
 REFUSAL_LIFETIME_SECONDS = 60.0
 MIN_RETRY_INTERVAL_SECONDS = 2.0  # One attempt can reach a hub twice: from the site, and as a second copy.
 MAX_REFUSAL_COUNT = 1024
+PRUNE_TIMEOUT_SECONDS = 10.0
+PRUNE_POLL_SECONDS = 0.5
 
 
 class UploadReceiver:
@@ -92,9 +96,31 @@ class UploadReceiver:
                 incoming = await stack.enter_async_context(self._replicas.create_incoming(upload))
             except StorageFullError:
                 self._record_refusal(upload)
-                raise
+                if not self._suspends_tolerance(upload):
+                    raise
+                # The attempt that causes a prune uses the space itself, since its sender may make no further one.
+                await self._wait_for_space(upload.size)
+                incoming = await stack.enter_async_context(self._replicas.create_incoming(upload))
             with self._moves.prioritize_upload():
                 yield incoming
+
+    def _suspends_tolerance(self, upload: Upload) -> bool:
+        """Return whether the refusal of `upload` causes a prune that would not happen otherwise."""
+        catalog = self._node.catalog
+        totals, limit_bytes = catalog.get_totals(), capacity.compute_prune_limit(catalog.settings)
+        return (
+            totals.live_bytes > limit_bytes
+            and not capacity.compute_excess(totals, limit_bytes)
+            and self.get_refused_upload() == upload
+            and self.can_admit_refused(capacity.estimate_freed_bytes(totals, limit_bytes))
+        )
+
+    async def _wait_for_space(self, size: int) -> None:
+        deadline = get_time() + PRUNE_TIMEOUT_SECONDS
+        while get_time() < deadline:
+            await asyncio.sleep(PRUNE_POLL_SECONDS)
+            if size <= self._replicas.get_spare_bytes():
+                return
 
     async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
         second_copy = msgspec.structs.replace(upload, is_replica=True)
