@@ -6,6 +6,6 @@
 - **Cause:** nothing read `segments/quarantine` again.
 - **Fix:** each start moves back the quarantined files that have no replacement, unless their hash proves damage. An
   unreadable file moves back too, because the node retries it only there.
-  `hub import` reads the quarantine too.
+  `hub import` reads the quarantine too. [EO1](eo1-quarantined-file-undoes-recall.md) narrows this at sites.
 - **Test:** `tests/store/test_quarantine.py` and `tests/network/test_abandoned_records.py`.
 - **Cost:** a start hashes the quarantined files without a replacement, at most 100.

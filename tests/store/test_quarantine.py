@@ -6,8 +6,10 @@ from unittest import mock
 
 import pytest
 
+from replayhub.errors import NotFoundError
 from replayhub.store.disk import DiskVolume
 from replayhub.store.quarantine import restore_quarantined_files
+from replayhub.transport.messages.agent import Flush
 from tests.harness import create_segment, upload_segment, wait_until
 
 
@@ -44,3 +46,23 @@ def test_intact_only_copy_in_quarantine_is_replicated_after_a_start(start_networ
         node.start()
     wait_until(lambda: len(network.list_holders(segment.id)) == 2)
     network.wait_until_settled([segment.id])
+
+
+def test_file_that_left_the_outbox_is_uploaded_only_after_a_manual_restore(start_network):
+    """Release 0.1.0 kept no row or record of a quarantined outbox file, so a recall missed it."""
+    network, segment = start_network(2, 1), create_segment()
+    [site] = network.sites
+    site.execute_sql("DROP TABLE unsaved_segments")
+    outbox_path = site.get_segment_path(segment.id)
+    quarantined_path = outbox_path.parents[1] / "quarantine" / segment.id
+    quarantined_path.write_bytes(b"".join(segment.buffers))
+    for _ in range(2):  # The first start writes a publication record for the loss.
+        site.start()
+        site.wait_until_ready()
+        assert quarantined_path.exists()
+        with pytest.raises(NotFoundError, match=segment.id):
+            site.channel.call(Flush("writer"))
+        site.stop()
+    quarantined_path.rename(outbox_path)
+    site.start()
+    wait_until(lambda: len(network.list_holders(segment.id)) == 2)

@@ -22,7 +22,7 @@ class Ownership:
         self._data_path = data_path
         self._identity = identity
         self._owner = f"{identity.name} of network {identity.network_id}"
-        self._is_hub = Settings(identity.settings).get(HubMember, identity.name) is not None
+        self.is_hub = Settings(identity.settings).get(HubMember, identity.name) is not None
         self._volume_paths = [data_path / "segments", data_path / "cache"]
 
     def refuse_data(self, owner: str, path: Path | None = None, remedy: str = "") -> NoReturn:
@@ -53,13 +53,13 @@ class Ownership:
     def check_database(self, database: Database) -> None:
         if (owner := database.get_value("owner", str)) and owner != self._owner:
             self.refuse_data(repr(owner), self._data_path / "catalog.db")
-        if database.query("SELECT 1 FROM sqlite_schema WHERE name = ?", "cursors" if self._is_hub else "replicas"):
-            self.refuse_data("a site" if self._is_hub else "a hub", self._data_path / "catalog.db")
+        if database.query("SELECT 1 FROM sqlite_schema WHERE name = ?", "cursors" if self.is_hub else "replicas"):
+            self.refuse_data("a site" if self.is_hub else "a hub", self._data_path / "catalog.db")
 
     def check_unowned_segments(self, node: Node) -> None:
         """Refuse a `segments/` without an owner if the database is new or should know some files, and knows none."""
         path, database = self._data_path / "segments", node.database
-        has_replicas = self._is_hub and not node.disk.is_recovering and database.query("SELECT 1 FROM replicas LIMIT 1")
+        has_replicas = self.is_hub and not node.disk.is_recovering and database.query("SELECT 1 FROM replicas LIMIT 1")
         # Files do not name their network, so without a database only the operator knows their owner. A node that has
         # quarantined its database recovers by itself.
         is_database_lost = not (database.commit_count or (self._data_path / "damaged.db").exists())
@@ -69,7 +69,7 @@ class Ownership:
         shards = filter(None, map(node.durable_files.volume.list_ids, SHARDS))
         if segment_ids := [segment_id for shard in itertools.islice(shards, 16) for segment_id in shard[:16]]:
             lookup = node.catalog.look_up(segment_ids, skip_damaged_adds=True)
-            sql = f"SELECT 1 FROM {'replicas' if self._is_hub else 'publications'} WHERE {ID_IN_LIST}"
+            sql = f"SELECT 1 FROM {'replicas' if self.is_hub else 'publications'} WHERE {ID_IN_LIST}"
             if not (lookup.adds or lookup.prunes or database.query(sql, encode_list(segment_ids))):
                 if is_database_lost:
                     raise ConfigurationError(

@@ -39,6 +39,7 @@ from replayhub.monitoring.loop_lag import measure_loop_lag
 from replayhub.monitoring.metrics import NodeMetrics
 from replayhub.names import parse_address
 from replayhub.node.environment import Environment
+from replayhub.site.outbox import read_unsaved_sizes
 from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
@@ -224,13 +225,13 @@ class _NodeProcess:
         self._ownership.check_volumes()
         data.reserve.delete_file()  # A start on a full disk needs its space. The running node allocates it again.
         durable_volume = DiskVolume(data.path / "segments", is_durable=True)
-        restore_quarantined_files(durable_volume)
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         migrate_catalog(data.database_path)
         database = Database(data.database_path, run_in_thread, data.marker.record_commit, data.release_space)
         with contextlib.closing(database):
             self._ownership.check_database(database)
+            restore_quarantined_files(durable_volume, None if self._ownership.is_hub else read_unsaved_sizes(database))
             yield Environment(
                 database=database,
                 durable_volume=durable_volume,

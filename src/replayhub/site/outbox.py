@@ -6,7 +6,7 @@ import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from dataclasses import dataclass, field
 
-from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
+from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal, gather_all
 from replayhub.errors import LimitExceededError, NotFoundError, OutboxFullError, StorageFullError, UnavailableError
 from replayhub.node.base import Node
@@ -46,6 +46,13 @@ ON CONFLICT DO UPDATE SET time = ?3, status = iif(status = 'unknown', status, 'q
 # An add or outcome that precedes a repeat is no evidence of replicas now (R4). `complete_entry` resets this status.
 _INVALIDATE_OUTCOME = "UPDATE publications SET status = 'unknown' WHERE id = unhex(?)"
 _DELETE_UNSAVED = "DELETE FROM unsaved_segments WHERE id = unhex(?)"
+
+
+def read_unsaved_sizes(database: Database) -> dict[str, int]:
+    """Return the size of each unsaved segment by ID. A new database, or one of release 0.1.0, lacks the table."""
+    if not database.query("SELECT 1 FROM sqlite_schema WHERE name = 'unsaved_segments'"):
+        return {}
+    return dict(database.query("SELECT lower(hex(id)), size FROM unsaved_segments"))
 
 
 @dataclass
@@ -114,7 +121,7 @@ class Outbox:
 
     def _load_entries(self, database_discards: set[Discard]) -> None:
         volume, recorded = self._files.volume, self.records.read_publications()
-        sizes = dict(self._database.query("SELECT lower(hex(id)), size FROM unsaved_segments"))
+        sizes = read_unsaved_sizes(self._database)
         file_ids = {segment_id for shard in SHARDS for segment_id in self._list_shard(shard, self.listing_errors)}
         is_upgrade = not self._database.get_value(HAS_RECORDS_KEY, bool)
         entries = []

@@ -1,6 +1,7 @@
 """Restores the files that an earlier release quarantined after a read error, although they may be intact."""
 
 import logging
+from collections.abc import Container
 from pathlib import Path
 
 from blake3 import blake3
@@ -13,8 +14,12 @@ from replayhub.store.volume import QUARANTINE
 logger = logging.getLogger(__name__)
 
 
-def restore_quarantined_files(volume: DiskVolume) -> None:
-    """Move back each file that has no replacement, unless its hash proves damage. Call before the node starts."""
+def restore_quarantined_files(volume: DiskVolume, unsaved_ids: Container[str] | None = None) -> None:
+    """Move back each file that has no replacement, unless its hash proves damage. Call before the node starts.
+
+    A site passes `unsaved_ids`, and any other file stays quarantined: release 0.1.0 dropped a quarantined segment from
+    its outbox, so a recall could not discard it, and an upload would undo that recall.
+    """
     try:
         segment_ids = volume.list_ids(QUARANTINE)
     except UnavailableError as error:
@@ -23,7 +28,16 @@ def restore_quarantined_files(volume: DiskVolume) -> None:
     for segment_id in segment_ids:
         path = volume.root / QUARANTINE / segment_id
         try:
-            if segment_id not in volume.list_ids(segment_id[:2]) and not _is_damaged(path):
+            if segment_id in volume.list_ids(segment_id[:2]) or _is_damaged(path):
+                continue
+            if unsaved_ids is not None and segment_id not in unsaved_ids:
+                logger.warning(
+                    "%s shows no damage, but a recall may have missed it. To upload it, stop the site and move it "
+                    "into the directory %s.",
+                    path,
+                    Path(volume.prepare_path(segment_id)).parent,
+                )
+            else:
                 # R7, R8: like any file that it finds, the node hashes it before it counts, and deletes it if pruned.
                 sync_path(path.replace(volume.prepare_path(segment_id)).parent)
                 sync_path(path.parent)
