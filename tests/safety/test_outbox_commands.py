@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from replayhub.cli import outbox, publish
 from replayhub.client.receipts import Receipt
 from replayhub.names import UNKNOWN_NAME
+from replayhub.store.volume import DiskError
 from replayhub.transport.messages.agent import Flush
 from replayhub.transport.messages.safety import DiscardOutbox
 from tests.harness import create_arrays
@@ -30,6 +31,7 @@ def test_interrupted_discard_names_the_segments_that_it_may_have_deleted(world, 
     result = run_command(outbox.command, "discard", "--all", "--yes", "--timeout=3s")
     assert not world.site.disk.durable.names
     assert result.exit_code == 1
+    assert segment_id in result.output
     assert f"{outbox.INTERRUPTION_NOTICE}\n{segment_id}" in result.stderr
     assert f"{outbox.UNCONFIRMED_NOTICE}\n{segment_id}" in result.stderr
 
@@ -75,3 +77,36 @@ def test_flush_waits_for_an_unrecorded_file_but_no_anonymous_one(world, monkeypa
     world.rebuild_site((files, cache, b""))
     world.advance_time(10)
     assert world.call_node(world.site, Flush("idle")) == expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DC1: the site does not store the need to prune")
+def test_repeat_of_an_interrupted_discard_fails_while_a_prune_is_needed(world, run_command):
+    world.open_agent().publish(create_arrays(), "liver")
+    world.schedule(2, world.site.crash)
+    assert run_command(outbox.command, "discard", "--all", "--yes", "--timeout=3s").exit_code == 1
+    world.site.start()
+    world.advance_time(10)
+    result = run_command(outbox.command, "discard", "--all", "--yes")
+    if result.exit_code == 0:
+        pytest.fail(f"The exit code is 0, although no hub stores the discard: {result.output}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DC2: the site does not hold the skipped segment")
+def test_unreadable_file_that_a_discard_may_select_is_held(world, run_command, monkeypatch):
+    agent = world.open_agent()
+    _, unreadable_id = (agent.publish(create_arrays(), "liver").segment_id for _ in range(2))
+    volume = world.site.node.durable_files.volume
+    open_file = volume.open_file
+
+    def open_or_fail(segment_id):
+        if segment_id == unreadable_id:
+            raise DiskError("Input/output error.")
+        return open_file(segment_id)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(volume, "open_file", open_or_fail)
+        assert run_command(outbox.command, "discard", "--task=liver", "--yes").exit_code == 1
+    world.network.dropped_pairs.clear()
+    world.advance_time(120)
+    if world.hubs[0].node.catalog.get_add(unreadable_id):
+        pytest.fail("The segment was uploaded after its file became readable.")

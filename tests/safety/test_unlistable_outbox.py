@@ -1,5 +1,7 @@
 """An unlistable shard of the outbox is reported, and delays only its own segments."""
 
+import pytest
+
 from tests.harness import create_segment, wait_until
 
 
@@ -21,3 +23,17 @@ def test_site_starts_with_an_unlistable_outbox_shard(start_network):
     link_path.replace(path)
     wait_until(lambda: segment.id in network.hubs[0].list_segment_ids())
     wait_until(lambda: site.get_status().outbox_faults.stall_reason is None)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Unlistable outbox: the site exits at its start")
+@pytest.mark.parametrize("directory_name", ["publications", "discards"])
+def test_site_starts_with_an_unlistable_record_directory(start_network, directory_name):
+    [site] = start_network(2, 1).sites
+    site.kill()
+    path = site.data_path / "segments" / directory_name
+    path.symlink_to(path)
+    site.start()
+    wait_until(lambda: not site.is_running or site.get_status())
+    if not site.is_running:
+        assert f"segments/{directory_name} cannot be listed" in site.log_path.read_text()
+        pytest.fail(f"{site.name} has exited.")

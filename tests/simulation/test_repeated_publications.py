@@ -111,3 +111,34 @@ def test_only_an_upload_saves_a_repeat_whose_file_was_lost(world, request_type):
     world.network.dropped_pairs.clear()
     agent.publish(arrays, "liver").wait(300)
     assert receipt.status == "saved"
+
+
+def lose_repeated_publication(world):
+    """Save a segment, publish it again at a partitioned site, and delete its outbox file. Return both receipts."""
+    agent, arrays = world.open_agent(), create_arrays()
+    first_receipt = agent.publish(arrays, "liver")
+    agent.flush()
+    world.advance_time(10)
+    world.partition_machines([world.site])
+    second_receipt = agent.publish(arrays, "liver")
+    world.site.disk.durable.names.clear()
+    world.advance_time(20)
+    return first_receipt, second_receipt
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="CL10: all receipts of a segment have one status.")
+def test_first_receipt_stays_saved_after_the_loss_of_a_repeat(world):
+    receipt, _ = lose_repeated_publication(world)
+    assert receipt.status == "saved"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RC1: only the database marks a repeat as unconfirmed.")
+def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database(world):
+    _, receipt = lose_repeated_publication(world)
+    for hub in world.hubs:
+        hub.disk.durable.names.clear()
+        hub.disk.cache.names.clear()
+    world.site.crash()
+    world.network.dropped_pairs.clear()
+    world.rebuild_site()
+    assert world.call_node(world.site, GetReceipts([receipt.segment_id])) != ["saved"]
