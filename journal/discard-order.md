@@ -23,5 +23,5 @@ second publication only a newer database knew. Such a file is now held.
 alone; [all fixes together](../docs/performance.md#cost-of-the-fixes-in-020) were.
 One inode for each discarded publication, for good.
 
-**Limits.** A segment file that is copied without its record, into an outbox that has only the record of an earlier,
-discarded publication, is taken for that one. A discard that no hub stores is lost with the site's disk.
+**Limits.** Records alone cannot identify a segment file that is copied without its record, so a deletion also needs a
+[matching modification time](bugs/copied-outbox-file.md). A discard that no hub stores is lost with the site's disk.

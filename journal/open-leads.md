@@ -27,9 +27,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 ## Sites and clients
 
 - `Segment.arrays` can no longer be assigned.
-- An upgrade writes no `segments/discards` files for the discards that are already in the database.
-- On a full disk, a site holds the segments of a refused discard only in memory.
-- A `PUT` without an agent is queued as `unknown`, and should then block every agent's `flush`. That name is not reserved.
 - Under a quota, the cache should never free space for the outbox.
 - At `91a5c58`, `find_excluded([1])` raised a bare `TypeError`, and a NUL in `ca_bundle` gave a traceback.
 

@@ -6,3 +6,16 @@
 - **Fix:** that fix is undone. A queued segment is `saved` only by the answer to its upload.
 - **Test:** `tests/simulation/test_repeated_publications.py::test_repeat_of_a_lost_segment_is_queued_while_no_hub_can_save`.
 - **Cost:** CL10 is open again.
+
+## After the loss of the repeat's outbox file
+
+- **Symptom:** The receipt said `saved`, although no node had the segment.
+- **Cause:** Without an outbox entry, receipts and the report of losses followed the first publication's listing.
+- **Fix:** A repeat of a listed or saved segment sets its rows in `publications` to `unknown`, which overrides the listing
+  until an upload completes.
+- **Tests:** `test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_its_file` and
+  `test_only_an_upload_saves_a_repeat_whose_file_was_lost`, in the same file.
+- **Cost:** Earlier receipts of the segment then raise `NotFoundError` too, even if two hubs have it. That is listed under
+  CL10, with the expected failure `test_first_receipt_stays_saved_after_the_loss_of_a_repeat`.
+- **Open:** The status is lost with the database. The expected failure is
+  `test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database`.
