@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from replayhub import AgentFencedError
+from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT
 from replayhub.transport.messages.safety import RemoveAgent
 from tests.harness import get_sorted_ids, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
@@ -96,3 +97,37 @@ def test_successor_inherits_nothing_after_a_reissue_and_restore(world, is_name_r
     world.rebuild_site(world.site.backup)
     assert get_sorted_ids(world.open_agent().pull()) == segment_ids
     assert not list(world.open_agent("other").pull())
+
+
+@pytest.mark.parametrize("is_removal_reported", [False, True])
+def test_void_report_that_is_older_than_the_disk_keeps_the_progress_of_a_successor(world, is_removal_reported):
+    segment_ids = world.add_segments(2)
+    pull_segments(world.open_agent(), 2)
+    world.advance_time(MIRROR_SECONDS)
+    if not is_removal_reported:
+        world.partition_machines([world.site])
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.advance_time(MIRROR_SECONDS)
+    world.partition_machines([world.site])
+    for _ in range(MAX_FENCED_SESSION_COUNT + 1):
+        successor = world.open_agent()
+    successor.reject(segment_ids[0], "other columns")
+    pull_segments(successor, 1)
+    successor.commit()
+    world.site.take_backup()
+    world.site.crash()
+    world.network.dropped_pairs.clear()
+    world.reissue_site_token()
+    world.rebuild_site(world.site.backup)
+    assert not list(world.open_agent().pull())
+
+
+def test_void_report_applies_a_second_removal_of_a_name(world):
+    world.open_agent()
+    world.call_node(world.site, RemoveAgent("learner"))
+    segment_ids = reject_and_commit(world)
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.reissue_site_token()
+    world.rebuild_site(world.site.backup)
+    assert get_sorted_ids(world.open_agent().pull()) == segment_ids

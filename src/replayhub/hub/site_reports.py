@@ -140,9 +140,9 @@ class SiteReports:
         # the agents' current token, and no hub reveals either. A forged name only makes an agent skip less.
         status, disk = replace(report.status, agents=[]), DiskVersion(0, 0, 0, b"")
         void = SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes, known_agent_names=names)
-        # A forged removal or `creation_id` only makes a restored site deliver again. Session IDs could fence an agent.
+        # A forged removal or `creation_id` only makes a restored site deliver again. It fences no session.
         histories = {name: AgentHistory(creation_id=item.creation_id) for name, item in report.histories.items()}
-        return replace(void, removed_agents=dict.fromkeys(report.removed_agents), histories=histories)
+        return replace(void, removed_agents=report.removed_agents, histories=histories)
 
     def list_sites(self) -> list[ReportedSite]:
         return [ReportedSite(item.status, item.time, item.site_time) for item in self._list_valid_summaries()]

@@ -60,7 +60,11 @@ class CursorMerger:
                     cursor = self._cursors.by_agent.get(name)
                     if cursor is None or self._describes_predecessor(report, cursor):
                         continue
-                    if name in report.removed_agents or history.creation_id != cursor.creation_id:
+                    if name not in report.removed_agents and history.creation_id == cursor.creation_id:
+                        continue
+                    # If this disk records the removal of the reported agent, `cursor` belongs to a later one.
+                    session_id = report.removed_agents.get(name) or history.creation_id
+                    if session_id not in self._cursors.read_removed_session_ids(name):
                         await self._cursors.save([self._drop_inherited_progress(cursor, history.creation_id)])
 
     def _drop_inherited_progress(self, cursor: Cursor, creation_id: str | None) -> Cursor:

@@ -125,6 +125,11 @@ class CursorStore:
         """Return whether an agent of this name was removed. The name may be in use again."""
         return bool(self._database.query("SELECT 1 FROM removed_agents WHERE agent = ?", agent_name))
 
+    def read_removed_session_ids(self, agent_name: str) -> set[str]:
+        """Return the known session IDs of the removed agents of this name. The name may be in use again."""
+        rows = self._database.query("SELECT fenced FROM removed_agents WHERE agent = ?", agent_name)
+        return {session_id for (fenced,) in rows for session_id in _decode_fenced_ids(fenced)}
+
     def is_removed(self, agent_name: str) -> bool:
         return agent_name not in self.by_agent and self.has_removal(agent_name)
 
