@@ -1,12 +1,10 @@
 """Lists the outbox, with the reason why each entry is not saved yet."""
 
-import contextlib
 import heapq
 
-from replayhub.errors import ReplayHubError, SchemaMismatchError
+from replayhub.errors import SchemaMismatchError
 from replayhub.node.base import Node
 from replayhub.node.schemas import check_schema
-from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header
 from replayhub.site.egress import BLOCKED_REASON, Egress
 from replayhub.site.outbox import Outbox, OutboxEntry
 from replayhub.site.uploader import Uploader
@@ -36,7 +34,7 @@ class OutboxListing:
         upload, task, hold_reason = entry.upload, None, None
         is_lost = upload.id in self._outbox.lost_entries
         delay_reason = LOSS_REASON if is_lost else self._uploader.describe_delay(entry)
-        if header := await self._node.environment.run_blocking(lambda: self._read_header(upload.id)):
+        if header := await self._node.environment.run_blocking(lambda: self._node.durable_files.read_header(upload.id)):
             task = header.task
             try:
                 check_schema(self._node.catalog.settings, header)
@@ -48,11 +46,3 @@ class OutboxListing:
         return safety.QueuedSegment(
             upload.id, task, upload.size, agent_names, entry.time, needs_prune, hold_reason, delay_reason, is_lost
         )
-
-    def _read_header(self, segment_id: str) -> SegmentHeader | None:
-        with contextlib.suppress(ReplayHubError):
-            if file := self._node.durable_files.volume.open_file(segment_id):
-                with contextlib.closing(file):
-                    prefix = bytes(file.read(0, MAX_HEADER_BYTES))
-                return decode_header(prefix)
-        return None
