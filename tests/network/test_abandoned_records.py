@@ -42,6 +42,21 @@ def test_recall_names_the_segments_that_only_a_site_lists(network):
     wait_until(lambda: segment_id not in network.sites[0].list_segment_ids())
 
 
+def test_recall_accepts_names_that_only_a_site_lists(network):
+    [segment_id] = publish_saved(network.open_agent("writer"), task="spleen")
+    wait_until(lambda: segment_id in network.sites[0].list_segment_ids())
+    abandon_running_hubs(network)
+    preview = "prune", "--dry-run", "--site=site-1"
+    wait_until(lambda: segment_id in network.run_admin_cli(*preview, expected_exit_code=None).stderr)
+    recall = "prune", "--task=spleen", "--agent=writer", "--reason=recall"
+
+    assert segment_id in network.run_admin_cli(*recall, "--yes", expected_exit_code=1).stderr
+    network.run_admin_cli("prune", segment_id, "--reason=recall", "--yes")
+
+    wait_until(lambda: network.run_admin_cli(*recall, "--expect-count=0", expected_exit_code=None).returncode == 0)
+    assert "spelling" in network.run_admin_cli(*recall, "--task=splen", "--expect-count=0", expected_exit_code=1).stderr
+
+
 def test_import_fails_until_abandoned_changes_are_repeated(network, tmp_path):
     (schema_path := tmp_path / "schema.toml").write_text('[columns]\nreward = { dtype = "uint8" }\n')
     commands = {

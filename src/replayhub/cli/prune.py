@@ -20,6 +20,8 @@ from replayhub.client.pruning import (
     SegmentIdSet,
     catch_up_catalog,
     check_abandoned_segments,
+    has_abandoned_match,
+    iterate_abandoned_names,
     wait_for_propagation,
 )
 from replayhub.client.selectors import check_names, iterate_hub_names
@@ -93,7 +95,7 @@ def command(
     client.check_site_names(sites)
     hub = client.select_ready_hub(hub_name)
     segment_filter = msgspec.structs.replace(segment_filter, until=compute_prune_cutoff(client, until, min_age_seconds))
-    check_names(tasks, agents, iterate_hub_names(hub))
+    check_names(tasks, agents, itertools.chain(iterate_hub_names(hub), iterate_abandoned_names(client, tasks, agents)))
     plan, incompleteness, unlisted_uploads = PrunePlan(hub, progress.show_message), None, None
     uncertain_ids: list[str] = []
     with progress:
@@ -120,7 +122,7 @@ def command(
     if expect_count not in (None, count):
         raise ConflictError(f"--expect-count is {expect_count}, but the count is {count}. Nothing was pruned.")
     may_be_empty = dry_run or expect_count is not None or cutoff_time is not None  # --older-than is run periodically.
-    if not (count or may_be_empty or incompleteness or uncertain_ids):
+    if not (count or may_be_empty or incompleteness or uncertain_ids or has_abandoned_match(client, segment_filter)):
         raise NotFoundError("The selectors match no segment. If that is expected, pass --expect-count 0.")
 
     propagation, summary = Propagation([], []), "Nothing was pruned."

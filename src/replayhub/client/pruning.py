@@ -14,16 +14,18 @@ from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient
+from replayhub.client.selectors import UsedNames
 from replayhub.errors import ConflictError, NotFoundError, UnavailableError
 from replayhub.transport.messages.admin import (
     CatchUpCatalog,
     GetPrunePropagation,
     ListAbandonedSegments,
+    ListPruneSelectors,
     LookUpSegments,
     Propagation,
     PruneSegments,
 )
-from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, R, Request
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 
 PROPAGATION_TIMEOUT_SECONDS = 2.0
@@ -133,12 +135,28 @@ def catch_up_catalog(hub: HubConnection) -> str | None:
     return None
 
 
+def _query_after_abandonment(client: NetworkClient, request: Request[R]) -> dict[str, R]:
+    """Return the responses by hub name. No hub is asked unless a removal has abandoned a hub's records."""
+    if not client.settings.list_abandoned_hub_names():
+        return {}
+    return run_for_each(client.urls, lambda name: client.probe_hub(name, request), math.inf).results
+
+
+def has_abandoned_match(client: NetworkClient, segment_filter: SegmentFilter) -> bool:
+    return any(item.ids for item in _query_after_abandonment(client, ListAbandonedSegments(segment_filter)).values())
+
+
+def iterate_abandoned_names(client: NetworkClient, tasks: Iterable[str], agents: Iterable[str]) -> Iterator[UsedNames]:
+    """Yield those `tasks` and `agents` that abandoned segments have, and then the names in stored prune selectors."""
+    yield UsedNames([task for task in tasks if has_abandoned_match(client, SegmentFilter(tasks=[task]))], ())
+    yield UsedNames((), [agent for agent in agents if has_abandoned_match(client, SegmentFilter(agents=[agent]))])
+    for selectors in _query_after_abandonment(client, ListPruneSelectors()).values():
+        yield from (UsedNames(item.tasks or (), item.agents or ()) for item in selectors)
+
+
 def check_abandoned_segments(client: NetworkClient, segment_filter: SegmentFilter) -> None:
     """Raise ConflictError if a site may deliver a match of `segment_filter` whose add only removed hubs stored."""
-    if not client.settings.list_abandoned_hub_names():
-        return
-    request = ListAbandonedSegments(segment_filter)
-    results, _ = run_for_each(client.urls, lambda name: client.probe_hub(name, request), math.inf)
+    results = _query_after_abandonment(client, ListAbandonedSegments(segment_filter))
     if segment_ids := sorted({segment_id for result in results.values() for segment_id in result.ids}):
         raise ConflictError(
             "Sites still deliver matching segments that only removed hubs listed. To recall them, prune these IDs, "
