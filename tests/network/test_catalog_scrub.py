@@ -4,10 +4,10 @@ import contextlib
 
 import pytest
 
-from replayhub.client.network import NetworkClient
+from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.client.verification import verify_network
 from replayhub.errors import UnavailableError
-from replayhub.transport.messages.admin import ScrubCatalog
+from replayhub.transport.messages.admin import CheckPage, ScrubCatalog
 from tests.harness import publish_saved, wait_until
 
 
@@ -52,3 +52,28 @@ def test_scrub_reaches_the_last_page(world, monkeypatch, expected_fault_count):
     world.advance_time(30)
 
     assert hub.disk_loss_count == expected_fault_count
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_hub_names"),
+    [(None, ["hub-1", "hub-2"]), ("damage", ["hub-1"]), ("timeout", ["hub-1"]), ("stopped_hub", [])],
+)
+def test_verify_scrubs_no_catalog_while_another_may_be_lost(start_network, monkeypatch, fault, expected_hub_names):
+    network, call_hub, scrubbed_hub_names = start_network(2, 0), HubConnection.call, []
+    client = NetworkClient.from_admin_kit(network.admin_kit, 30)
+    wait_until(lambda: not verify_network(client, print).problems)
+
+    def call_faulty_hub(hub, request):
+        if isinstance(request, ScrubCatalog):
+            scrubbed_hub_names.append(hub.name)
+            if fault == "damage":
+                return CheckPage(0, 1, None)
+            if fault == "timeout":
+                raise UnavailableError("It timed out.")
+        return call_hub(hub, request)
+
+    monkeypatch.setattr(HubConnection, "call", call_faulty_hub)
+    if fault == "stopped_hub":
+        network.hubs[0].stop()
+    assert bool(verify_network(client, print).problems) == bool(fault)
+    assert scrubbed_hub_names == expected_hub_names

@@ -1,9 +1,8 @@
 """Audits the catalogs and replicas of a running network."""
 
-import contextlib
 import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 
@@ -12,7 +11,7 @@ from replayhub.client.fan_out import run_for_each
 from replayhub.client.health import describe_unanswered_hubs
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient, describe_state, is_serving
-from replayhub.errors import NotFoundError, UnavailableError
+from replayhub.errors import NotFoundError, ReplayHubError, UnavailableError
 from replayhub.transport.messages.admin import AuditCatalog, CountCopies, ScrubCatalog, ScrubReplicas
 from replayhub.transport.messages.status import HubStatus
 from replayhub.units import format_count
@@ -58,11 +57,21 @@ def run_check(
     return totals
 
 
+def _scrub_catalogs(client: NetworkClient, hub_names: Iterable[str], show_progress: ShowProgress) -> str | None:
+    """Scrub one hub at a time. Stop at the first problem, and return it."""
+    for name in hub_names:
+        try:
+            if run_check(client.connect_to_hub(name), ScrubCatalog(), "record", show_progress).fault_count:
+                return f"A page of the catalog of {name} is damaged. Verify again after its recovery."
+        except NotFoundError:  # A hub of an earlier release lacks this request.
+            continue
+        except ReplayHubError as error:  # A hub that detects damage restarts, possibly before it answers.
+            return f"The catalog scrub of {name} did not finish. {error}"
+    return None
+
+
 def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verification:
     def audit_hub(name: str) -> HubAudit:
-        with contextlib.suppress(NotFoundError):  # A hub of an earlier release lacks this request.
-            if run_check(client.connect_to_hub(name), ScrubCatalog(), "record", show_progress).fault_count:
-                raise UnavailableError("A page of its catalog is damaged. Verify again after its recovery.")
         # Both checks run concurrently: the audit mostly waits for peers, and the scrub for the disk.
         requests: dict[str, AuditCatalog | ScrubReplicas] = {"record": AuditCatalog(), "replica": ScrubReplicas()}
         totals, errors = run_for_each(
@@ -80,6 +89,11 @@ def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verifi
     if len(partitions := find_partitions(serving)) > 1:
         problems.append(f"The hubs are partitioned: {' | '.join(', '.join(names) for names in partitions)}.")
     problems += [f"{name} lags behind {source}." for source, name in _find_lagging_hubs(client, serving, show_progress)]
+
+    # A hub discards a catalog that fails its scrub, so all other hubs must be able to supply the records. After a
+    # failure no audit runs either: it could make another hub discard its catalog before that recovery ends.
+    if not problems and (scrub_problem := _scrub_catalogs(client, serving, show_progress)):
+        return Verification({}, CheckTotals(), [scrub_problem])
 
     audits, errors = run_for_each(serving, audit_hub, math.inf)  # Each page has its own timeout.
     problems += [f"The audit of {name} did not finish. {error}" for name, error in errors.items()]
