@@ -53,3 +53,11 @@ def test_own_arrays_are_newer_than_saved_segments_that_are_pulled_after_them(his
         buffer.add_segment(segment)
     assert "own" in buffer
     assert [index for index, segment in enumerate(segments) if segment.id in buffer] == [5]
+
+
+def test_old_segments_from_a_reader_do_not_evict_a_later_pull(history):
+    (agent, segments), buffer = history, ReplayBuffer(2000)
+    reader = agent.create_reader()
+    for segment in [*(reader.get_segment(item.id) for item in segments[:2]), *segments[4:]]:
+        buffer.add_segment(segment)
+    assert [index for index, segment in enumerate(segments) if segment.id in buffer] == [4, 5]

@@ -111,10 +111,13 @@ class ReplayBuffer:
         if not all(isinstance(name, str) for name in (segment_id, task, site)):
             raise InvalidRequestError(f"segment_id, task and site must be strings, not {(segment_id, task, site)!r}.")
         segment_id, task, site = map(str.__str__, (segment_id, task, site))  # A checkpoint can hold no subclass.
-        self._add_entry(segment_id, task, site, arrays, None)
+        # The wall time also makes it newer than segments that are saved already, but are pulled after it.
+        self._add_entry(segment_id, task, site, arrays, None, min_time=get_wall_time() if self.balance else 0.0)
 
-    def _add_entry(self, segment_id: str, task: str, site: str, arrays: Mapping[Any, Any], time: float | None) -> None:
-        """Without a `time`, the entry becomes the newest of its stratum."""
+    def _add_entry(
+        self, segment_id: str, task: str, site: str, arrays: Mapping[Any, Any], time: float | None, min_time: float = 0
+    ) -> None:
+        """Without a `time`, the entry becomes the newest of its stratum, with a time of at least `min_time`."""
         with self._lock:
             if segment_id in self:
                 return
@@ -125,8 +128,7 @@ class ReplayBuffer:
             outer_key, inner_key, *_ = [*({"task": task, "site": site}[name] for name in self.balance), "", ""]
             stratum = self._strata.setdefault((outer_key, inner_key), RowQueue())
             if time is None:
-                # The wall time also makes it newer than segments that are saved already, but are pulled after it.
-                time = max(stratum.get_latest_time(), get_wall_time() if self.balance else 0.0)
+                time = max(stratum.get_latest_time(), min_time)
             try:
                 stratum.insert_entry(Entry(segment_id, task, site, rows, time))
                 self._evict_excess_rows()
