@@ -3,49 +3,78 @@
 Model testers left these suspicions untried. Each comes from reading the code, unless it says otherwise.
 Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
-## Hubs and the operator's commands
+## Hubs and caps
 
-- `prune` does not check for unlisted uploads if it has `--task` or `--agent` without `--site`.
-- `hub import` does not report a revocation, suspension or schema that only the removed hubs stored.
-- Intact files that an earlier release quarantined after a read error are neither hashed again nor imported.
-- An unreadable directory of replicas should make a hub refuse its peers' segments with that prefix too.
+- Hubs of earlier releases count as confirmed, so a [rolled-back survivor](bugs/rolled-back-survivor.md) may pass during an upgrade.
+- No hub in a ring of six dials a majority, so none should prune under the caps.
+- If an uncapped hub is removed as dead while the others get their first caps, its share may stay unlimited.
+- [RL2](bugs/rl2-dead-hub-beside-replacement.md) should also follow a dead removal by 0.1.0, which records no `successors`.
+- A rebuilt hub with a lower cap may refuse to start after a kill during its recovery. DH2's fix may cover that.
+- `DiskStateCopies.restore_states` may replace current states with a returning peer's old ones. One attempt did not show it.
 - If a full disk fails `append_records` after a join code is claimed, the code is still used up.
-- A site's repair copy stays in its evictable cache while no two hubs can store it, although it may be the last copy.
-- `audit` dates a prune by one hub's clock, which made it 14 days wrong in one run with skewed clocks.
-- A restore brings back a `metrics.token` that was replaced after the backup.
-- An I/O error inside SQLite during the catalog's migration logged a traceback at `91a5c58`.
+
+## The operator's commands
+
+- `site reissue --keep-cursors` may trust a leaked token's report again, at two hubs that missed a plain reissue.
+- After a removal with `--abandon-last-copies`, every run of `prune --older-than` adds a permanent `PruneSelectors` setting.
+- While a site reports 256 abandoned adds, no prune by selectors can succeed, even one that matches none of them.
+- `prune --site S --task A` also advises pruning that site's unlisted uploads of other tasks.
+- `prune` omits the IDs of uncertain time if `--expect-count` differs or hubs are absent. At a hub of an earlier release,
+  it may call a segment uncertain that arrived between its two scans.
+- A repeated backup can contain a stale write-ahead log. `hub import` should then fail to read its catalog, and skip its
+  unlisted segments.
+- `hub import` may refuse a saved, unlisted segment that violates a later schema.
 - No metric or alert covers a lost or unreadable outbox file.
-- `ReplayhubSiteSilent` probably fires for a suspended site.
-- In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.
-- In the simulator, a listed segment with two copies stayed in the outbox, because full hubs refused its repeated upload.
-- RL1 should remain if a hub of `91a5c58` removes a dead hub whose `CapConsent` this release set to `None`.
-- Once, all checks passed although a hub's cache was read-only.
-- A damaged file in `admin.toml.versions/` is never rewritten.
-- The runbook's edits of a configuration file miss an indented key.
-- A recall just after a holder's restart may miss an upload that a schema refused.
+- `ReplayhubSiteSilent` probably fires for a suspended site: a tester saw its `report_age_seconds` series.
 
 ## Sites and clients
 
-- `Segment.arrays` can no longer be assigned.
+- A restart between an unchecked open and the recovery clears `_has_opened`, on which the merge of cursors depends.
+- A backup medium that rounds modification times should make a restored site hold discarded files instead of deleting them.
+- Behind a proxy that ignores `Range`, one interruption may end a pull whose download would complete, because repeated
+  bytes [are no progress](bugs/ef2-pull-ignores-timeout.md).
+- A site of 0.1.0 should refuse a checkpoint with `//` keys.
 - Under a quota, the cache should never free space for the outbox.
-- At `91a5c58`, `find_excluded([1])` raised a bare `TypeError`, and a NUL in `ca_bundle` gave a traceback.
+- `Segment.arrays` can no longer be assigned.
+
+## Seen, but not confirmed
+
+Most of these were seen once, on an overloaded machine.
+
+- Five full hubs with caps of 1 MB stopped saving while two were down: after about 45 segments, or after about 20 if a
+  third had restarted. The latter may be a cost of [EH7](bugs/eh7-rolled-back-hub-forgets-cap-vote.md)'s fix.
+- A discard of 10,050 held segments began deleting after about 2 minutes, at 8 files a second. Both runs timed out.
+- An injected I/O error on the catalog's log or `marker.next` ended a node with a traceback twice, and gave a bare 500 once.
+  At `91a5c58`, one during the catalog's migration logged a traceback too.
+- A hub with a read-only `data/segments` downloaded 92 MB in 15 s for 30 MB of segments that it could not store.
+- A site with a full disk answered 507 to reads of uncached segments, instead of relaying them.
+- `outbox list` showed a segment that was held for a [replaced token](bugs/k15-replaced-token-publishes-after-rollback.md)
+  as not held and possibly sent, blamed a discard, and advised publishing it again.
+- `audit` dates a prune by one hub's clock, which made it 14 days wrong with skewed clocks.
+- `find_excluded([1])` and `gymnasium.make(..., render_mode=None)` raised a bare `TypeError`.
+- At `91a5c58`, a NUL in `ca_bundle` gave a traceback.
+- In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.
 
 ## Cases that no tester ran on real processes
 
 - The upgrade of a large 0.1.0 network at the top of its tolerance ([RK5](bugs/rk5-upgrade-prunes-tolerance.md)).
-- Over 10,000 discards, and a kill or power loss during `discard`.
-- Repair uploads that fill the outbox.
+- The limit of 10,000 discards, a power loss during `discard`, and real quotas.
 - SI1 in a partial partition, and whether SI7 delays the mirroring of cursors.
-- A full disk during the catalog's migration, and injected faults during a hub's migration.
-- A restore over a running node, or from a backup that predates a renewal of credentials.
+- Injected I/O errors during a hub's migration, flapping links, and a hub that starts with an old member list.
+- A restore from a backup that predates a renewal of credentials.
+- The second prune of EH7, and the partition of RL3.
 - Alerts other than `NodeNotReady`, `SiteSilent` and `OutboxStalled`, and those three beyond `pending`.
-- Several documented limits at their boundaries, including a hub's request limits and the inventory's rules.
-- A segment of version 2 by `PUT`.
-- The census with a large catalog, and a retest of the fixes for AC5, K21, K22 and K33e.
-- The fixes for damaged `owner` files, CL5, CL6, CL11 and CL16, which their retester only read.
+- Several documented limits at their boundaries, including a hub's request limits.
+- The census with a large catalog.
+- An independent retest of the fixes for AC5, CN11, CN13, CO3, CO6, DH1 to DH3, DO1, DO7 to DO12, HI3, K11, K14, K21, K22,
+  K33a, K33b, K33e, K44, OT4, OT11, RC3, RH5, RL1, RL2, RM1, RS2, RS5, SI3, SI4, SI12, the restart storm, forged reports
+  and damaged `owner` files, or of any fix for an ID that begins with EO, FC or FH.
 
-## Gaps in the simulator's checks of caps
+## Gaps in the simulator's checks
 
 - The oracle keeps a low cap consented after a raise, counts an added hub as 0, and takes a refused request as consent.
 - `can_save` trusts the product's own limit, and excuses a full hub that could move replicas away.
 - Few random seeds prune: with K3's rule restored, 35 capped seeds passed, of which 5 pruned.
+- After a hub's rollback that only some peers can reveal, the oracle exempts that hub from P3 and P5 (K7), and no further
+  disk is lost, until its rollback check ends.
+- A simulated power loss keeps modification times that were not synced.

@@ -381,3 +381,19 @@ def test_recovering_hub_does_not_check_its_cap_against_its_outdated_catalog(hub_
         await hub.node.retention.check_configured_cap()
 
     run_script(run_scenario, hub_count=2)
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="DH2: the cap is checked before peers reveal a rollback")
+def test_rolled_back_hub_accepts_the_cap_in_force(hub_options):
+    async def run_scenario(world):
+        segment_ids, hub = await world.save_segments(60), world.hubs[1]
+        hub.take_backup()
+        await world.prune_segments(hub, segment_ids)
+        await restart_hubs(world.hubs, hub_options, SMALL_CAP)
+        hub.replace_disk(hub.backup)
+        hub.disk.is_stale = False
+        hub.start()
+        await world.wait_until(lambda: hub.node)
+        await hub.node.retention.check_configured_cap()
+
+    run_script(run_scenario, hub_count=2)

@@ -1,0 +1,49 @@
+"""Open faults of a site that reaches too few hubs."""
+
+import pytest
+
+from replayhub import UnavailableError
+from tests.harness import create_arrays
+
+
+def restart_site(world):
+    world.site.crash()
+    world.site.start()
+    world.run_coroutine(world.wait_until(lambda: world.site.node))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DC7: reject succeeds although no hub stores it")
+def test_offline_rejection_survives_the_loss_of_the_site_disk(world):
+    agent, (rejected_id, kept_id) = world.open_agent(), world.add_segments(2)
+    world.advance_time(7)
+    world.partition_machines([world.site])
+    agent.reject(rejected_id, "invalid")
+    world.site.replace_disk()
+    world.network.dropped_pairs.clear()
+    world.site.start()
+    assert [segment.id for segment in agent.pull()] == [kept_id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Restarted site: uploads wait for the rollback check")
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_restarted_site_saves_while_two_of_four_hubs_are_down(world):
+    for hub in world.hubs[2:]:
+        hub.crash()
+    restart_site(world)
+    receipt = world.open_agent().publish(create_arrays(), "liver")
+    world.advance_time(60)
+    assert receipt.status == "saved"
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HI3: each batch waits for the rollback check")
+def test_dataset_yields_batches_of_its_sample_after_an_offline_restart(world):
+    pytest.importorskip("torch")
+    from replayhub.adapters.torch import ReplayDataset
+
+    world.add_segments(1)
+    batches = iter(ReplayDataset(world.open_agent(timeout=10).create_reader(), batch_size=1, batch_count=2))
+    next(batches)
+    world.partition_machines([world.site])
+    restart_site(world)
+    tasks, _tensors = next(batches)
+    assert tasks == ["liver"]
