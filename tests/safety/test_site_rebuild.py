@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from replayhub import AgentFencedError
 from replayhub.transport.messages.agent import Checkpoint, Commit, OpenAgent
 from replayhub.transport.messages.status import MAX_REJECTION_COUNT
-from tests.harness import create_arrays, get_sorted_ids, pull_segments
+from tests.harness import create_arrays, get_sorted_ids, publish_saved, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
 
 
@@ -161,3 +161,26 @@ def test_load_before_the_rollback_check_does_not_change_the_owner(world, load_co
     with pytest.raises(AgentFencedError) if has_successor else contextlib.nullcontext():
         agent.commit()
     owner.commit()
+
+
+@pytest.mark.parametrize("tasks", [None, ["liver"]])
+@pytest.mark.parametrize("should_rewind", [False, True])
+def test_restore_after_a_reissue_keeps_only_commits_that_were_not_rewound(world, should_rewind, tasks):
+    publisher, agent = world.open_agent("publisher"), world.open_agent()
+
+    def publish_and_commit():
+        segment_ids = publish_saved(publisher, 2)
+        world.advance_time(MIRROR_SECONDS)
+        assert get_sorted_ids(agent.pull(tasks=tasks)) == sorted(segment_ids)
+        agent.commit()
+        return segment_ids
+
+    earlier_ids = publish_and_commit()
+    world.site.take_backup()
+    expected_ids = publish_and_commit()
+    if should_rewind:
+        agent.rewind()
+        expected_ids += earlier_ids
+    world.reissue_site_token()
+    world.rebuild_site(world.site.backup)
+    assert get_sorted_ids(world.open_agent().pull()) == sorted(expected_ids)

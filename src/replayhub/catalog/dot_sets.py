@@ -91,6 +91,15 @@ class DotSet:
                 union.by_task[task] = positions
         return union
 
+    def __and__(self, other: "DotSet") -> "DotSet":
+        """Return the common members, except those that the two sets have only under different keys of `by_task`."""
+        by_task = {
+            key: (self.any_task | self.by_task.get(key, BitMap64()))
+            & (other.any_task | other.by_task.get(key, BitMap64()))
+            for key in self.by_task | other.by_task
+        }
+        return DotSet(self.any_task & other.any_task) | DotSet(by_task=by_task)
+
     def serialize(self) -> bytes:
         """Encode the set for the database whose positions it uses."""
         for positions in (self.any_task, *self.by_task.values()):

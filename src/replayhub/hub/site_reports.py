@@ -141,7 +141,11 @@ class SiteReports:
         status, disk = replace(report.status, agents=[]), DiskVersion(0, 0, 0, b"")
         void = SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes, known_agent_names=names)
         # A forged removal or `creation_id` only makes a restored site deliver again. It fences no session.
-        histories = {name: AgentHistory(creation_id=item.creation_id) for name, item in report.histories.items()}
+        histories = {
+            name: AgentHistory(creation_id=item.creation_id, revision=item.revision)
+            for name, item in report.histories.items()
+        }
+        void.void_cursors = report.committed_cursors  # A separate field, which no release adopts as commits.
         return replace(void, removed_agents=report.removed_agents, histories=histories)
 
     def list_sites(self) -> list[ReportedSite]:

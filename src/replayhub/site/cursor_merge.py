@@ -67,6 +67,20 @@ class CursorMerger:
                     if session_id not in self._cursors.read_removed_session_ids(name):
                         await self._cursors.save([self._drop_inherited_progress(cursor, history.creation_id)])
 
+    async def restore_rewinds(self, void_reports: list[SiteReport]) -> None:
+        """Drop the commits that a later revision of the same cursor lacks. A forged report only causes redeliveries."""
+        for report in void_reports:
+            for name, history in report.histories.items():
+                async with self._cursors.locks.hold(name):
+                    cursor = self._cursors.by_agent.get(name)
+                    if not cursor or cursor.creation_id != history.creation_id or history.revision <= cursor.revision:
+                        continue
+                    reported = DotSet()
+                    with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor may hide a rewind.
+                        reported, _ = import_dot_set(self._catalog, report.void_cursors.get(name, b""))
+                    committed = cursor.committed & reported
+                    await self._cursors.save([replace(cursor, committed=committed, delivered=committed)])
+
     def _drop_inherited_progress(self, cursor: Cursor, creation_id: str | None) -> Cursor:
         """Give `cursor` to the agent `creation_id`, without the commits and rejections of the agent on the disk."""
         initial = self._initial_cursors.get(cursor.agent)

@@ -115,6 +115,7 @@ class SiteRecovery:
         await self._merger.restore_cursors(report, presumed_handed)
         if not any(item.disk.generation for item in stored):  # A valid report is later than every void one.
             await self._merger.reset_replaced_agents(stored)
+            await self._merger.restore_rewinds(stored)
         await self._merger.restore_names(stored)
         await self._restore_withdrawals(stored)
         await self._node.disk.finish_recovery(generation, stored[0].recovery_count if stored else 0)
