@@ -7,6 +7,7 @@ from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
+from replayhub.errors import UnavailableError
 from replayhub.transport.messages.admin import AddHub, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
 from tests.simulation.cap_oracle import CapOracle
@@ -40,9 +41,9 @@ class Oracle:
         self.payloads = {}
         self.saved_ids = set()
         self.pruned_ids = set()  # In effect on some node.
-        # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
         self.unconfirmed_end_times = {}  # By node name: when its latest rollback check ended, or infinity.
+        # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.has_unrepaired_loss = False
         self._world = world
         self._caps = CapOracle(self.payloads)
@@ -132,7 +133,10 @@ class Oracle:
         self._shown_pruned_ids[node.name] |= pruned_ids
         self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
         if node.name in self.undetected_rollback_names:
-            return  # R11: it refuses to list.
+            try:
+                node.check_disk_confirmed()
+            except UnavailableError:
+                return  # R11: it refuses to list.
         self.require(not self._shown_pruned_ids[node.name] & live_ids, f"P5: {node.name} lists a pruned segment")
         self.require(self._shown_pruned_ids[node.name] <= pruned_ids, f"P5: {node.name} forgot a prune")
         self.require(self._shown_ids[node.name] <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")
