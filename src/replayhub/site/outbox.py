@@ -362,6 +362,16 @@ class Outbox:
             with contextlib.suppress(StorageFullError):  # A file that was found at the start may have no row yet.
                 await self._database.execute(_INSERT_UNSAVED, segment_id, entry.upload.size)
 
+    async def requeue_if_present(self, segment_id: str) -> None:
+        """Queue a lost entry again if its file has returned, unless that is damaged."""
+        async with self._locks.hold(segment_id):
+            if segment_id not in self.lost_entries or not self._files.volume.get_status(segment_id):
+                return
+            with contextlib.suppress(DiskError):  # P1: an unreadable file may be the only copy, so it is queued too.
+                if await self._files.verify_file(segment_id) is None:
+                    return
+            self._insert_entry(self.lost_entries[segment_id].upload, [])
+
     def _mark_lost(self, segment_id: str) -> None:
         logger.error("The outbox file of %s is damaged or missing. Its agent must publish it again.", segment_id)
         self.lost_entries[segment_id] = self.entries[segment_id]
@@ -472,6 +482,8 @@ class Outbox:
         return [statuses.get(segment_id, "unknown") for segment_id in request.ids]
 
     async def handle_acknowledge_losses(self, _principal: Principal, request: AcknowledgeLosses) -> list[str]:
+        for segment_id in request.ids:
+            await self.requeue_if_present(segment_id)
         return [segment_id for segment_id in request.ids if await self.forget_loss(segment_id)]
 
     async def handle_flush(self, _principal: Principal, request: Flush) -> int:

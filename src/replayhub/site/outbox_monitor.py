@@ -40,6 +40,8 @@ class OutboxMonitor:
             batch = segment_ids[start : start + BATCH_ENTRY_COUNT]
             statuses = await self._files.run_blocking(functools.partial(self._read_statuses, batch))
             for segment_id, status in statuses.items():
+                if status and segment_id in outbox.lost_entries:
+                    await outbox.requeue_if_present(segment_id)
                 if (entry := outbox.entries.get(segment_id)) and (status is None or status != entry.verified_status):
                     await outbox.quarantine_if_damaged(segment_id)
             await outbox.resolve_losses([segment_id for segment_id in batch if segment_id in outbox.lost_entries])
