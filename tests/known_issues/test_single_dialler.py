@@ -4,6 +4,7 @@ import pytest
 
 from replayhub.errors import UnavailableError
 from tests.simulation import test_one_way_links
+from tests.simulation.test_unconfirmed_hubs import add_hub
 
 
 @pytest.mark.xfail(
@@ -12,3 +13,14 @@ from tests.simulation import test_one_way_links
 @pytest.mark.parametrize("world", [4], indirect=True)
 def test_prune_takes_effect_if_one_of_four_hubs_can_dial(world):
     test_one_way_links.test_prune_reaches_every_connected_hub_after_a_restart(world, {0: [1, 2, 3]})
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="FH3: an unstarted hub counts as a missing report")
+def test_prune_takes_effect_if_one_of_three_hubs_can_dial_and_a_fourth_has_not_started(world, monkeypatch):
+    segment_ids = world.add_segments(1)  # It waits for all members, so it must precede the addition.
+    monkeypatch.setattr(world, "add_segments", lambda _count: segment_ids)
+    started_hubs = list(world.hubs)
+    add_hub(world, "added-1")
+    world.hubs[:] = started_hubs
+    world.advance_time(5)
+    test_one_way_links.test_prune_reaches_every_connected_hub_after_a_restart(world, {0: [1, 2]})
