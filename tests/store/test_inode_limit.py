@@ -39,3 +39,19 @@ def test_creation_that_fails_despite_free_bytes_is_a_fault(tmp_path):
         assert files.list_faults("cache") == ["It cannot create files in cache. The disk is full."]
 
     asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(("free_count", "expected_count"), [(240, 5), (62, 3)])
+def test_unread_entries_are_evicted_only_for_the_last_inodes(tmp_path, free_count, expected_count):
+    async def run_scenario():
+        files = SegmentFiles(DiskVolume(tmp_path, is_durable=False), run_in_thread)
+        for _ in range(5):
+            store_segment(files)
+        cache = SegmentCache(files, lambda: 10**9, lambda _segment_id: None)
+        await cache.load_entries()
+        cache.find_readers = lambda _segment_id: {"learner"}
+        files.volume.get_free_inode_count = lambda: free_count
+        await cache.reclaim_space(0)
+        assert len(cache) == expected_count
+
+    asyncio.run(run_scenario())

@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 MAX_ENTRY_COUNT = 100_000
 RESERVED_INODE_COUNT = 256  # For the files and directories of concurrent transfers, each of which reclaims space first.
+MIN_FREE_INODE_COUNT = 64  # Unread entries are evicted only for this part of the reserve.
 EVICTION_CANDIDATE_COUNT = 16
 DELETION_BATCH_SIZE = 256
 VERIFICATION_LIFETIME_SECONDS = 3600.0
@@ -154,20 +155,23 @@ class SegmentCache:
 
     def has_space_for(self, size: int, readers: set[str]) -> bool:
         """Return False if `size` bytes would displace only entries that all `readers` must then download again."""
-        if self._get_excess_bytes(size) <= 0:
+        if self._get_excess_bytes(size) <= 0 and not self._get_inode_shortfall():
             return True
         return any(not others or readers - others for _, others in self._generate_eviction_candidates())
 
     async def reclaim_space(self, size: int, extra_disk_bytes: int = 0) -> None:
         """Evict entries until `size` bytes fit in the cache, and `extra_disk_bytes` more on the durable volume."""
         excess_bytes = self._get_excess_bytes(size, extra_disk_bytes)
-        if excess_bytes <= 0 and not size and not self.shares_disk:
+        if excess_bytes <= 0 and not size and not self.shares_disk and not self._get_inode_shortfall():
             return  # The caller needs nothing from the cache's disk, which may be stalled.
         max_entry_count = len(self._entries) - self._get_inode_shortfall()
         while (excess_bytes > 0 or len(self._entries) > max_entry_count) and (
             candidates := list(self._generate_eviction_candidates())
         ):
-            victim, _ = min(candidates, key=lambda candidate: len(candidate[1]))
+            victim, readers = min(candidates, key=lambda candidate: len(candidate[1]))
+            missing_count = len(self._entries) - max_entry_count
+            if readers and excess_bytes <= 0 and RESERVED_INODE_COUNT - missing_count >= MIN_FREE_INODE_COUNT:
+                break
             excess_bytes -= self._entries[victim].status.size
             self._discard_file(victim)
         await self._delete_batch()
@@ -192,7 +196,7 @@ class SegmentCache:
     def _get_excess_bytes(self, size: int, extra_disk_bytes: int = 0) -> int:
         over_capacity = self.used_bytes + self.files.incoming_bytes + size - self.get_capacity_bytes()
         over_disk = size + self.shares_disk * extra_disk_bytes + CATALOG_RESERVE_BYTES - self.files.get_spare_bytes()
-        return max(over_capacity, over_disk, len(self._entries) - MAX_ENTRY_COUNT, self._get_inode_shortfall())
+        return max(over_capacity, over_disk, len(self._entries) - MAX_ENTRY_COUNT)
 
     def _get_inode_shortfall(self) -> int:
         free_count = self._volume.get_free_inode_count()
