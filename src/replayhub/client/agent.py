@@ -152,7 +152,8 @@ class Agent:
         """Return to a cursor. Whatever was handed since it was taken comes again, with `redelivered` set."""
         try:
             checkpoint = msgspec.convert(state, Checkpoint)
-            msgspec.msgpack.encode(checkpoint)  # An open that cannot be encoded would stay pending for ever.
+            # An open that cannot be encoded would stay pending for ever.
+            msgspec.msgpack.encode(checkpoint, enc_hook=str.__str__)
         except (msgspec.ValidationError, OverflowError, UnicodeEncodeError) as error:
             raise InvalidCheckpointError(f"state is not the result of Agent.state_dict(): {error}.") from error
         self._load_checkpoint(checkpoint)
