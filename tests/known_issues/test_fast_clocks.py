@@ -23,7 +23,8 @@ async def check_time_selection(world, fast_machines):
     await asyncio.sleep(120)
     now, channel = hub.node.environment.get_wall_time(), world.create_channel(hub)
     pages = [
-        await channel.call(ListSegments(filter=item)) for item in (SegmentFilter(since=now), SegmentFilter(until=now))
+        await channel.call(ListSegments(filter=item, may_omit_uncertain=True))
+        for item in (SegmentFilter(since=now), SegmentFilter(until=now))
     ]
     if (counts := [len(page.segments) for page in pages]) != [0, 1]:
         pytest.fail(f"since={now} and until={now} select {counts} segments, not [0, 1].")
