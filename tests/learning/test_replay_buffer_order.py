@@ -61,3 +61,12 @@ def test_old_segments_from_a_reader_do_not_evict_a_later_pull(history):
     for segment in [*(reader.get_segment(item.id) for item in segments[:2]), *segments[4:]]:
         buffer.add_segment(segment)
     assert [index for index, segment in enumerate(segments) if segment.id in buffer] == [4, 5]
+
+
+def test_segments_that_are_pulled_after_a_sample_evict_own_arrays(history):
+    (agent, segments), buffer = history, ReplayBuffer(2000)
+    buffer.add_arrays("own", segments[0].task, agent.site, segments[0].arrays)
+    buffer.sample_rows(1)
+    for segment in segments:
+        buffer.add_segment(segment)
+    assert "own" not in buffer

@@ -1,9 +1,9 @@
 """A replay buffer with a byte budget, in which busy tasks and sites cannot displace the others."""
 
+import math
 import threading
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from time import time as get_wall_time
 from typing import Any, Literal, NamedTuple
 
 import msgspec
@@ -111,8 +111,8 @@ class ReplayBuffer:
         if not all(isinstance(name, str) for name in (segment_id, task, site)):
             raise InvalidRequestError(f"segment_id, task and site must be strings, not {(segment_id, task, site)!r}.")
         segment_id, task, site = map(str.__str__, (segment_id, task, site))  # A checkpoint can hold no subclass.
-        # The wall time also makes it newer than segments that are saved already, but are pulled after it.
-        self._add_entry(segment_id, task, site, arrays, None, min_time=get_wall_time() if self.balance else 0.0)
+        # Until the next sample, it is also newer than the segments that are pulled after it.
+        self._add_entry(segment_id, task, site, arrays, None, min_time=math.inf if self.balance else 0.0)
 
     def _add_entry(
         self, segment_id: str, task: str, site: str, arrays: Mapping[Any, Any], time: float | None, min_time: float = 0
@@ -128,6 +128,7 @@ class ReplayBuffer:
             outer_key, inner_key, *_ = [*({"task": task, "site": site}[name] for name in self.balance), "", ""]
             stratum = self._strata.setdefault((outer_key, inner_key), RowQueue())
             if time is None:
+                stratum.resolve_latest_time()
                 time = max(stratum.get_latest_time(), min_time)
             try:
                 stratum.insert_entry(Entry(segment_id, task, site, rows, time))
@@ -202,6 +203,8 @@ class ReplayBuffer:
         keys = sorted(filter(strata.get, strata))  # The result must not depend on strata that a checkpoint omits.
         if not keys:
             raise InvalidRequestError("The replay buffer is empty, or has no episode of that length. Add segments.")
+        for stratum in self._strata.values():
+            stratum.resolve_latest_time()
         sources, stratum_counts = [strata[key] for key in keys], Counter(outer_key for outer_key, _ in keys)
         weights = [1 / (len(stratum_counts) * stratum_counts[outer_key]) for outer_key, _ in keys]
         source_indices = generator.choice(len(sources), count, p=weights)

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from collections.abc import Sequence, Set
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -61,6 +62,11 @@ class RowQueue:
 
     def get_latest_time(self) -> float:
         return self.entries[-1].time if self.entries else 0.0
+
+    def resolve_latest_time(self) -> None:
+        """Replace an infinite time of the last entry by that of its predecessor, which keeps the order."""
+        if math.isinf(self.get_latest_time()):
+            self.entries[-1].time = self.entries[-2].time if len(self.entries) > 1 else 0.0
 
     def insert_entry(self, entry: Entry) -> None:
         index = bisect.bisect(self.entries, entry.time, key=lambda other: other.time)
