@@ -142,3 +142,17 @@ def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database(world
     world.network.dropped_pairs.clear()
     world.rebuild_site()
     assert world.call_node(world.site, GetReceipts([receipt.segment_id])) != ["saved"]
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="FC2: all receipts of a segment have one status.")
+def test_receipt_stays_saved_after_the_discard_of_a_repeat_by_another_agent(world):
+    arrays = create_arrays()
+    receipt, second_agent = world.open_agent("first").publish(arrays, "liver"), world.open_agent("second")
+    receipt.wait()
+    world.advance_time(10)
+    world.partition_machines([world.site])
+    second_agent.publish(arrays, "liver")
+    world.call_node(world.site, DiscardOutbox([receipt.segment_id]))
+    world.network.dropped_pairs.clear()
+    world.advance_time(60)
+    assert receipt.status == "saved"

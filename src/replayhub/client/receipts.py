@@ -16,8 +16,8 @@ ReceiptStatus = Literal["queued", "saved", "pruned"]
 
 def _create_loss_error(segment_ids: list[str]) -> NotFoundError:
     return NotFoundError(
-        f"Segment {', '.join(segment_ids)} is not saved, and the site no longer has it, because its outbox was lost, "
-        "damaged or discarded. Publish it again."
+        f"Segment {', '.join(segment_ids)} is not confirmed as saved, because the outbox file of its latest "
+        "publication was lost, damaged or discarded. Publish it again."
     )
 
 
