@@ -388,3 +388,26 @@ def test_discard_by_an_earlier_release_is_carried_over_with_the_outbox(run_scena
         assert await scenario.resume_uploads() == "deleted"
 
     run_scenario(script)
+
+
+NO_MODIFIED_TIME = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FC3: only the modification time identifies a discarded file."
+)
+
+
+@pytest.mark.parametrize("preserves_times", [True, pytest.param(False, marks=NO_MODIFIED_TIME)])
+def test_restore_deletes_a_discarded_file_that_an_earlier_release_queued(run_scenario, monkeypatch, preserves_times):
+    async def script(scenario):
+        await scenario.publish_segment()
+        scenario.site.disk.durable.metadata.clear()
+        scenario.site.disk.durable.names[scenario.upload.id].modified_time += 0.01
+        monkeypatch.setattr("replayhub.site.outbox.HAS_RECORDS_KEY", "unset_key")
+        await scenario.restart_site()
+        backup = scenario.take_backup()
+        if not preserves_times:
+            backup[0].names[scenario.upload.id].modified_time += 20
+        await scenario.discard_segment()
+        await scenario.restore_site(backup, backup)
+        return await scenario.resume_uploads()
+
+    assert run_scenario(script) == "deleted"

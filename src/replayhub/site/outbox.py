@@ -5,10 +5,18 @@ import contextlib
 import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal, gather_all
-from replayhub.errors import LimitExceededError, NotFoundError, OutboxFullError, StorageFullError, UnavailableError
+from replayhub.errors import (
+    LimitExceededError,
+    NotFoundError,
+    OutboxFullError,
+    ReplayHubError,
+    StorageFullError,
+    UnavailableError,
+)
 from replayhub.node.base import Node
 from replayhub.segment.header import validate_size
 from replayhub.site.publication_records import ID_PREFIX_LENGTH, UNRECORDED_AGENT, Publication, PublicationRecords
@@ -115,6 +123,7 @@ class Outbox:
         self.records = PublicationRecords(self._files, node.database, discards)
         self.repeats = RepeatedPublications(node)
         self._incomplete_ids: list[str] = []  # Loaded entries that lack a record or a row.
+        self._upgraded_times: dict[str, float] = {}  # The publication time of each file of an earlier release.
         self._pruned_ids: list[str] = []
         node.catalog.prune_listeners.append(self._apply_prunes)
         self._load_entries(set(discards))
@@ -134,6 +143,8 @@ class Outbox:
                 nonces, prefix = self.records.get_discard_nonces(segment_id), segment_id[:ID_PREFIX_LENGTH]
                 for row in rows:
                     row.earlier_nonces = frozenset(key for key in nonces if Discard(prefix, key) in database_discards)
+                if rows and segment_id not in recorded and not self._node.disk.is_recovering:
+                    self._upgraded_times[segment_id] = rows[-1].time
             publications = recorded.get(segment_id, rows)
             if segment_id in sizes and all(map(self.records.is_discarded, publications)):
                 # A database that is newer than the files may know of a later publication, which needs this file.
@@ -184,6 +195,14 @@ class Outbox:
 
     async def store_loaded_entries(self) -> None:
         """Write the rows that a restored database lacks, and the records of files that were found without one."""
+        while self._upgraded_times:
+            segment_id, time = self._upgraded_times.popitem()
+            async with self._locks.hold(segment_id):
+                # P1: the directory was not restored, so the latest publication wrote the file, unless it is discarded.
+                publications = self.list_publications([segment_id])
+                if not any(item.is_from_this_process or self.records.is_discarded(item) for item in publications):
+                    with contextlib.suppress(ReplayHubError):  # A restore then holds the file instead of deleting it.
+                        await self._files.run_blocking(partial(self._files.volume.set_modified_time, segment_id, time))
         while segment_ids := self._incomplete_ids[:MAX_BATCH_ID_COUNT]:
             async with self._locks.hold(*segment_ids):
                 publications = self.list_publications(segment_ids)
