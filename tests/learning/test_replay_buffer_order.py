@@ -70,3 +70,24 @@ def test_segments_that_are_pulled_after_a_sample_evict_own_arrays(history):
     for segment in segments:
         buffer.add_segment(segment)
     assert "own" not in buffer
+
+
+def test_several_own_arrays_outlast_a_pull_before_the_next_sample(history):
+    (agent, segments), buffer = history, ReplayBuffer(3000)
+    for name in ("first", "second"):
+        buffer.add_arrays(name, segments[0].task, agent.site, segments[0].arrays)
+    for segment in segments:
+        buffer.add_segment(segment)
+    assert "first" in buffer
+    assert "second" in buffer
+
+
+def test_own_arrays_of_merged_strata_are_evicted_after_a_sample(history):
+    (agent, segments), original, merged = history, ReplayBuffer(2000), ReplayBuffer(2000, ("site",))
+    for name in ("first", "second"):
+        original.add_arrays(name, name, agent.site, segments[0].arrays)
+    merged.load_state_dict(original.state_dict())
+    merged.sample_rows(1)
+    for segment in segments:
+        merged.add_segment(segment)
+    assert [index for index, segment in enumerate(segments) if segment.id in merged] == [4, 5]

@@ -117,7 +117,7 @@ class ReplayBuffer:
     def _add_entry(
         self, segment_id: str, task: str, site: str, arrays: Mapping[Any, Any], time: float | None, min_time: float = 0
     ) -> None:
-        """Without a `time`, the entry becomes the newest of its stratum, with a time of at least `min_time`."""
+        """Without a `time`, the entry gets the latest finite time of its stratum, or `min_time` if that is later."""
         with self._lock:
             if segment_id in self:
                 return
@@ -128,7 +128,6 @@ class ReplayBuffer:
             outer_key, inner_key, *_ = [*({"task": task, "site": site}[name] for name in self.balance), "", ""]
             stratum = self._strata.setdefault((outer_key, inner_key), RowQueue())
             if time is None:
-                stratum.resolve_latest_time()
                 time = max(stratum.get_latest_time(), min_time)
             try:
                 stratum.insert_entry(Entry(segment_id, task, site, rows, time))
@@ -204,7 +203,7 @@ class ReplayBuffer:
         if not keys:
             raise InvalidRequestError("The replay buffer is empty, or has no episode of that length. Add segments.")
         for stratum in self._strata.values():
-            stratum.resolve_latest_time()
+            stratum.resolve_infinite_times()
         sources, stratum_counts = [strata[key] for key in keys], Counter(outer_key for outer_key, _ in keys)
         weights = [1 / (len(stratum_counts) * stratum_counts[outer_key]) for outer_key, _ in keys]
         source_indices = generator.choice(len(sources), count, p=weights)

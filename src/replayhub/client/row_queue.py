@@ -61,12 +61,14 @@ class RowQueue:
         return self.entries[entry_index], offset - self._offsets[entry_index]
 
     def get_latest_time(self) -> float:
-        return self.entries[-1].time if self.entries else 0.0
+        """Return the latest finite time."""
+        return next((entry.time for entry in reversed(self.entries) if math.isfinite(entry.time)), 0.0)
 
-    def resolve_latest_time(self) -> None:
-        """Replace an infinite time of the last entry by that of its predecessor, which keeps the order."""
-        if math.isinf(self.get_latest_time()):
-            self.entries[-1].time = self.entries[-2].time if len(self.entries) > 1 else 0.0
+    def resolve_infinite_times(self) -> None:
+        """Replace each infinite time by the latest finite one, which keeps the order."""
+        latest_time = self.get_latest_time()
+        for entry in self.entries[bisect.bisect(self.entries, latest_time, key=lambda other: other.time) :]:
+            entry.time = latest_time
 
     def insert_entry(self, entry: Entry) -> None:
         index = bisect.bisect(self.entries, entry.time, key=lambda other: other.time)
