@@ -81,3 +81,33 @@ def test_invalid_command_lines_are_detected(line):
 def test_every_command_is_documented():
     text = (ROOT / "docs/cli.md").read_text()
     assert [name for name in list_command_names(main) if f"`{name}`" not in text] == []
+
+
+def list_documented_kits():
+    """Return each command of the table in cli.md with its kit. A semicolon separates groups with different kits."""
+    rows = re.findall(
+        r"^\| (`.+?`) \| ((?:admin|agent|either|none).*?) \|", (ROOT / "docs/cli.md").read_text(), re.MULTILINE
+    )
+    return [
+        (name, kit)
+        for names, kits in rows
+        for group, kit in zip(names.split("; "), kits.split("; "), strict=True)
+        for name in re.findall(r"`(.+?)`", group)
+    ]
+
+
+def test_help_names_the_documented_kit():
+    expected_files = {
+        "admin": ["admin.toml"],
+        "agent": ["agent.toml"],
+        "either": ["admin.toml", "agent.toml"],
+        "none": [],
+    }
+    documented_kits = list_documented_kits()
+    assert ("prune", "admin") in documented_kits
+    for name, kit in documented_kits:
+        command = main
+        for word in name.split():
+            command = command.get_command(click.Context(command), word)
+        description = "".join(option.help for option in command.params if "--kit" in option.opts)
+        assert re.findall(r"\w+\.toml", description) == expected_files[kit], name

@@ -38,7 +38,7 @@ def list_agents(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
 
 @command.command("remove")
 @click.argument("name", type=options.create_name_type("agent"))
-@options.kit_option
+@options.agent_kit_option
 @options.yes_option
 @options.create_timeout_option("15s", "the site node")
 @options.json_option

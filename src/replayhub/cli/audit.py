@@ -13,7 +13,7 @@ from replayhub.units import format_count
 
 
 @click.command("audit")
-@options.kit_option
+@options.admin_kit_option
 @options.hub_option
 @click.option("--since", type=options.TIME, help="Omit earlier events.")
 @options.create_timeout_option("30s", "each page")

@@ -34,7 +34,7 @@ def command() -> None:
 
 @command.command("add")
 @_name_argument
-@options.kit_option
+@options.admin_kit_option
 @click.option("--address", type=ADDRESS, help="Where others reach the hub. On 127.0.0.1, defaults to the next port.")
 @click.option("--listen", type=ADDRESS, help="Where the hub listens, if that differs from --address.")
 @click.option("--capacity", type=options.ParsedType("size", _parse_capacity), help="Its placement weight, as in 27TB.")
@@ -74,7 +74,7 @@ def add_hub(
 
 @command.command("remove")
 @_name_argument
-@options.kit_option
+@options.admin_kit_option
 @click.option("--dead", "is_dead", is_flag=True, help="The hub is lost: remove it at once, without draining.")
 @click.option("--abandon-last-copies", is_flag=True, help="With --dead, proceed even if it may hold a last copy.")
 @options.reason_option
@@ -121,7 +121,7 @@ def remove_hub(
 
 @command.command("cancel-drain")
 @_name_argument
-@options.kit_option
+@options.admin_kit_option
 @options.reason_option
 @options.json_option
 def cancel_drain(name: str, kit_path: Path, reason: str, as_json: bool) -> None:
@@ -135,7 +135,7 @@ def cancel_drain(name: str, kit_path: Path, reason: str, as_json: bool) -> None:
 
 @command.command("import")
 @click.argument("directory", type=options.DIRECTORY)
-@options.kit_option
+@options.admin_kit_option
 @click.option(
     "--allow-site",
     "allowed_sites",
@@ -191,7 +191,7 @@ def import_segments(
 
 @command.command("refresh")
 @click.argument("directory", type=options.DIRECTORY)
-@options.kit_option
+@options.admin_kit_option
 @options.json_option
 def refresh_directory(directory: Path, kit_path: Path, as_json: bool) -> None:
     """Prepare an old copy of a stopped hub's directory.
@@ -210,7 +210,7 @@ def refresh_directory(directory: Path, kit_path: Path, as_json: bool) -> None:
 
 
 @command.command("wait")
-@options.kit_option
+@options.admin_kit_option
 @options.create_timeout_option("10min", "the hubs")
 @options.json_option
 def wait_for_hubs(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
@@ -231,7 +231,7 @@ def wait_for_hubs(kit_path: Path, timeout_seconds: float, as_json: bool) -> None
 
 @command.command("check-stop")
 @_name_argument
-@options.kit_option
+@options.admin_kit_option
 @options.create_timeout_option("60s", "each page of the check")
 @options.json_option
 def check_stop(name: str, kit_path: Path, timeout_seconds: float, as_json: bool) -> None:

@@ -65,15 +65,17 @@ TIME = ParsedType("time", parse_timestamp)
 TIMEOUT = ParsedType("duration", _parse_timeout)
 REASON = ParsedType("text", _parse_reason)
 
-kit_option = click.option(
-    "--kit",
-    "kit_path",
-    type=FILE,
-    required=True,
-    envvar="REPLAYHUB_KIT",
-    show_envvar=True,
-    help="The admin.toml or agent.toml with which to connect.",
-)
+
+def _create_kit_option(file_names: str) -> Callable[[F], F]:
+    description = f"The {file_names} with which to connect."
+    return click.option(
+        "--kit", "kit_path", type=FILE, required=True, envvar="REPLAYHUB_KIT", show_envvar=True, help=description
+    )
+
+
+kit_option = _create_kit_option("admin.toml or agent.toml")
+admin_kit_option = _create_kit_option("admin.toml")
+agent_kit_option = _create_kit_option("agent.toml")
 agent_option = click.option(
     "--agent", "agent_name", type=create_name_type("agent"), required=True, help="The agent's name at its site."
 )

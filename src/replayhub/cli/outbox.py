@@ -66,7 +66,7 @@ def command() -> None:
 
 
 @command.command("list")
-@options.kit_option
+@options.agent_kit_option
 @_timeout_option
 @options.json_option
 def list_entries(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
@@ -81,7 +81,7 @@ def list_entries(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
 
 @command.command("acknowledge")
 @click.argument("segment_ids", metavar="[ID]...", nargs=-1, type=options.ParsedType("id", validate_segment_id))
-@options.kit_option
+@options.agent_kit_option
 @options.yes_option
 @_timeout_option
 @options.json_option
@@ -105,7 +105,7 @@ def acknowledge_losses(
 
 @command.command("discard")
 @click.argument("segment_ids", metavar="[ID]...", nargs=-1, type=options.ParsedType("id", validate_segment_id))
-@options.kit_option
+@options.agent_kit_option
 @options.tasks_option
 @click.option("--agent", "agent_name", type=options.create_name_type("agent"), help="Select only this agent's.")
 @click.option("--held", "only_held", is_flag=True, help="Select only what a schema holds back.")

@@ -38,7 +38,7 @@ _AGENT = options.create_name_type("agent")
 
 @click.command("prune")
 @click.argument("segment_ids", metavar="[ID]...", nargs=-1)
-@options.kit_option
+@options.admin_kit_option
 @options.hub_option
 @click.option("--ids-file", type=click.File(encoding="utf-8-sig", errors="replace"), help="More IDs, one per line.")
 @options.tasks_option
@@ -74,11 +74,11 @@ def command(
     timeout_seconds: float,
     as_json: bool,
 ) -> None:
-    """Delete segments everywhere, and refuse their IDs permanently.
+    """Delete segments on every node that the prune reaches, and refuse their IDs permanently.
 
     Selects the segments that match every selector, shows a preview, and prunes exactly the previewed IDs. An ID that
     is given without other selectors need not be listed yet. With other selectors, exits with 1 after the prune if hubs
-    that are absent may list further matches.
+    that are absent may list further matches. Backups, pulled files and agents' buffers keep their copies.
     """
     if reason is None and not dry_run:
         raise click.UsageError("Missing option '--reason'. Only --dry-run needs none.")

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 import click
 
-from replayhub.cli.options import agent_option, create_name_type, create_timeout_option, json_option, kit_option
+from replayhub.cli.options import agent_kit_option, agent_option, create_name_type, create_timeout_option, json_option
 from replayhub.cli.output import Progress, escape_text, print_result
 from replayhub.client.connection import NodeConnection
 from replayhub.errors import InvalidRequestError, NotFoundError, ReplayHubError, SegmentPrunedError, WaitTimeoutError
@@ -27,7 +27,7 @@ _FAILURE_DESCRIPTIONS = {
 @click.argument("files", nargs=-1, required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @click.option("--task", type=create_name_type("task"), required=True, help="The task of every segment.")
 @agent_option
-@kit_option
+@agent_kit_option
 @create_timeout_option("60s", "each segment to be saved")
 @json_option
 def command(

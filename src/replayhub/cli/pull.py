@@ -6,7 +6,14 @@ from pathlib import Path
 
 import click
 
-from replayhub.cli.options import DIRECTORY, agent_option, create_timeout_option, json_option, kit_option, tasks_option
+from replayhub.cli.options import (
+    DIRECTORY,
+    agent_kit_option,
+    agent_option,
+    create_timeout_option,
+    json_option,
+    tasks_option,
+)
 from replayhub.cli.output import Progress, print_result
 from replayhub.errors import WaitTimeoutError
 from replayhub.store.atomic_write import write_file_atomically
@@ -16,7 +23,7 @@ from replayhub.units import format_count, format_size
 
 @click.command("pull")
 @agent_option
-@kit_option
+@agent_kit_option
 @click.option("--output", "output_directory", type=DIRECTORY, required=True, help="Where to write the segments.")
 @tasks_option
 @click.option("--limit", type=click.IntRange(min=0), help="Write at most this many segments.")

@@ -81,7 +81,7 @@ def command() -> None:
 @command.command("set")
 @_task_argument
 @click.argument("file", type=options.FILE)
-@options.kit_option
+@options.admin_kit_option
 @options.reason_option
 @options.json_option
 def set_schema(task: str, file: Path, kit_path: Path, reason: str, as_json: bool) -> None:
@@ -101,7 +101,7 @@ def set_schema(task: str, file: Path, kit_path: Path, reason: str, as_json: bool
 
 @command.command("remove")
 @_task_argument
-@options.kit_option
+@options.admin_kit_option
 @options.reason_option
 @options.json_option
 def remove_schema(task: str, kit_path: Path, reason: str, as_json: bool) -> None:
@@ -113,7 +113,7 @@ def remove_schema(task: str, kit_path: Path, reason: str, as_json: bool) -> None
 
 @command.command("policy")
 @click.argument("policy", type=click.Choice(["required", "optional"]))
-@options.kit_option
+@options.admin_kit_option
 @options.reason_option
 @options.json_option
 def set_policy(policy: str, kit_path: Path, reason: str, as_json: bool) -> None:

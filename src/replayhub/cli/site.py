@@ -33,7 +33,7 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
 
     @click.command(command_name, help=description)
     @_name_argument
-    @options.kit_option
+    @options.admin_kit_option
     @options.hub_option
     @click.option(
         "--expires-in", "lifetime_seconds", type=options.TIMEOUT, default="7d", show_default=True, help="At most 30d."
@@ -74,7 +74,7 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
 def _create_access_command(command_name: str, state: AccessState, description: str) -> click.Command:
     @click.command(command_name, help=description)
     @_name_argument
-    @options.kit_option
+    @options.admin_kit_option
     @options.hub_option
     @options.reason_option
     @options.json_option
@@ -152,7 +152,7 @@ def join_network(
 
 
 @command.command("list")
-@options.kit_option
+@options.admin_kit_option
 @options.json_option
 def list_sites(kit_path: Path, as_json: bool) -> None:
     """List sites as invited, active, suspended or revoked."""

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from replayhub.cli.options import create_timeout_option, json_option, kit_option
+from replayhub.cli.options import admin_kit_option, create_timeout_option, json_option
 from replayhub.cli.output import Progress, format_problems, format_table, print_result
 from replayhub.client.network import NetworkClient
 from replayhub.client.verification import Verification, verify_network
@@ -12,7 +12,7 @@ from replayhub.units import format_count
 
 
 @click.command("verify")
-@kit_option
+@admin_kit_option
 @create_timeout_option("60s", "each page of a check")
 @json_option
 def command(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:

@@ -5,6 +5,7 @@ open, and delivers records that the best hub cannot see.
 """
 
 import asyncio
+import logging
 
 from blake3 import blake3
 
@@ -12,6 +13,8 @@ from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
 from replayhub.transport.messages.sync import MAX_SYNC_ID_COUNT
+
+logger = logging.getLogger(__name__)
 
 BATCHING_DELAY_SECONDS = 0.05
 STANDBY_POLL_SECONDS = (2.0, 3.0)
@@ -75,3 +78,10 @@ class CatalogMirror:
         if not self.has_caught_up:
             self.has_caught_up = True
             self._node.links.changed.notify()
+            self._check_preferred_hub()
+
+    def _check_preferred_hub(self) -> None:
+        """Only a current catalog names all members. The site keeps running, because the hub may have been removed."""
+        names = [link.name for link in self._node.links]
+        if self._preferred_hub not in {None, *names}:
+            logger.warning("Ignoring preferred_hub = %r. The hubs are %s.", self._preferred_hub, ", ".join(names))
