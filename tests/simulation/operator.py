@@ -101,7 +101,7 @@ class SimulatedOperator:
             recovering = [other.node for other in self._world.hubs if other.node and other.node.disk.is_recovering]
             request.abandon_last_copies |= any(hub.name in node.readiness.list_awaited_hubs() for node in recovering)
             if match := re.search(r"has not answered since the start of (.+?), which", refusal):
-                request.abandon_last_copies |= self._check_unanswered_refusal(hub, match[1].split(", "), start_time)
+                request.assume_no_rollback |= self._check_unanswered_refusal(hub, match[1].split(", "), start_time)
             if "removed without a check" in refusal:
                 was_forced = any(item.abandon_last_copies and item is not request for item in self._dead_removals)
                 self._oracle.require(was_forced, f"R13: no other removal was forced, but {refusal}")

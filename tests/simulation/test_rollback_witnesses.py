@@ -88,7 +88,7 @@ def test_exchange_resumes_and_a_dead_hub_is_removable_after_all_other_nodes_rest
     publish_saved(world.open_agent("writer"))
     pull_segments(world.open_agent(), 1)
     assert world.run_coroutine(world.create_channel(survivors[0]).call(CatchUpCatalog(), 30)) == [dead_hub.name]
-    world.call_node(survivors[0], RemoveHub(dead_hub.name, is_dead=True, abandon_last_copies=True))
+    world.call_node(survivors[0], RemoveHub(dead_hub.name, is_dead=True, assume_no_rollback=True))
     world.advance_time(5)
     assert all(world.call_node(hub, ListSegments()).segments for hub in survivors)
 

@@ -1,6 +1,7 @@
 """A hub whose rollback check lacks answers is no evidence, and an added hub is not a failed one (R11)."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -8,6 +9,7 @@ from replayhub.catalog.settings import HubMember
 from replayhub.errors import ConflictError, UnavailableError
 from replayhub.transport.messages.admin import AddHub, RemoveHub
 from replayhub.transport.messages.retention import PrepareCapPrune
+from replayhub.transport.messages.status import ListSegments
 from replayhub.transport.tokens import hash_token
 from tests.harness import publish_saved, pull_segments
 from tests.harness.caps import save_at_site
@@ -130,3 +132,58 @@ def test_rebuilt_site_skips_no_hub_while_another_is_unconfirmed(world):
     restart_machines(world, [informed_hub])
     assert world.site.node.is_ready
     assert not list_segment_ids(world.site)
+
+
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_sealed_hub_that_restarts_does_not_wait_for_a_hub_that_was_removed_after_its_seal(world):
+    active_hub, _, sealed_hub, removed_hub = world.hubs
+    with mock.patch.object(sealed_hub.node.membership, "is_drained", return_value=False):
+        world.call_node(active_hub, RemoveHub(sealed_hub.name))
+        world.advance_time(15)
+        assert sealed_hub.node.follower.is_sealed
+        sealed_hub.crash()
+    world.call_node(active_hub, RemoveHub(removed_hub.name))
+    world.advance_time(15)
+    world.destroy_machine(removed_hub)
+    restart_machines(world, [sealed_hub])
+    assert active_hub.node.catalog.settings.list_removed_hub_names() == [sealed_hub.name, removed_hub.name]
+
+
+def test_dead_hub_is_removed_with_a_check_after_the_survivors_restart(world):
+    segment_ids, (*survivors, dead_hub) = world.add_segments(3), world.hubs
+    world.destroy_machine(dead_hub)
+    world.site.replace_disk()
+    restart_machines(world, [*survivors, world.site])
+    with pytest.raises(ConflictError, match="--assume-no-rollback"):
+        world.call_node(survivors[0], RemoveHub(dead_hub.name, is_dead=True))
+    world.call_node(survivors[0], RemoveHub(dead_hub.name, is_dead=True, assume_no_rollback=True))
+    world.advance_time(15)
+    assert not survivors[0].node.catalog.settings.list_abandoned_hub_names()
+    assert {entry.id for entry in world.call_node(survivors[1], ListSegments()).segments} == set(segment_ids)
+    assert world.site.node.is_ready
+
+
+def test_assume_no_rollback_does_not_abandon_a_known_last_copy(world):
+    [segment_id] = world.add_segments(1)
+    world.advance_time(30)
+    dead_hub, damaged_hub = world.list_holders(segment_id)
+    world.destroy_machine(dead_hub)
+    world.site.crash()
+    damaged_hub.crash()
+    damaged_hub.disk.durable.names.pop(segment_id)
+    restart_machines(world, [damaged_hub])
+    with pytest.raises(ConflictError, match="last copy of 1 segment"):
+        world.call_node(damaged_hub, RemoveHub(dead_hub.name, is_dead=True, assume_no_rollback=True))
+
+
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_assume_no_rollback_waives_only_the_answer_of_the_dead_hub(world):
+    checking_hub, restarted_hub, running_hub, dead_hub = world.hubs
+    world.destroy_machine(dead_hub)
+    restart_machines(world, [restarted_hub])
+    unanswered_names = [running_hub.name, dead_hub.name]
+    with (
+        mock.patch.object(restarted_hub.node.rollback_check, "list_unanswered_hubs", return_value=unanswered_names),
+        pytest.raises(ConflictError, match=f"check of {restarted_hub.name} also lacks"),
+    ):
+        world.call_node(checking_hub, RemoveHub(dead_hub.name, is_dead=True, assume_no_rollback=True))

@@ -76,6 +76,9 @@ def add_hub(
 @_name_argument
 @options.admin_kit_option
 @click.option("--dead", "is_dead", is_flag=True, help="The hub is lost: remove it at once, without draining.")
+@click.option(
+    "--assume-no-rollback", is_flag=True, help="With --dead, state that no other hub was rolled back to a snapshot."
+)
 @click.option("--abandon-last-copies", is_flag=True, help="With --dead, proceed even if it may hold a last copy.")
 @options.reason_option
 @options.allow_shrink_option
@@ -87,6 +90,7 @@ def remove_hub(
     name: str,
     kit_path: Path,
     is_dead: bool,
+    assume_no_rollback: bool,
     abandon_last_copies: bool,
     reason: str,
     allow_shrink: bool,
@@ -103,8 +107,10 @@ def remove_hub(
 
     if abandon_last_copies and not is_dead:
         raise click.UsageError("--abandon-last-copies needs --dead. A drain abandons nothing.")
+    if assume_no_rollback and not is_dead:
+        raise click.UsageError("--assume-no-rollback needs --dead. A hub that drains answers rollback checks itself.")
     client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
-    request = RemoveHub(name, is_dead, reason, allow_shrink, abandon_last_copies)
+    request = RemoveHub(name, is_dead, reason, allow_shrink, abandon_last_copies, assume_no_rollback)
     is_member = not membership.is_removed(client, name)
     if is_member:
         membership.check_removal(client, request)

@@ -103,7 +103,7 @@ class Membership:
             if not request.is_dead:
                 await self._check_space(changed, may_prune=request.allow_shrink)
             elif not request.abandon_last_copies:
-                await self._last_copies.check_dead_hub(request.name)
+                await self._last_copies.check_dead_hub(request.name, assume_no_rollback=request.assume_no_rollback)
             if self._plan_removal(request) != changed:
                 raise ConflictError(f"The members changed during the checks for {request.name}. Run the command again.")
             await self._publish_change(principal, request, changed)
@@ -196,6 +196,8 @@ class Membership:
             node.follower.is_sealed = False
         elif not self._replicas.is_active and not self._is_seal_durable():
             await self._advance_drain()
+        if node.follower.is_sealed:  # It takes no records, so only its peers' reports show it a later removal.
+            node.rollback_check.skip_hubs(self._sync.get_reported_removals())
         for link in list(node.links):
             member = self._settings.get(HubMember, link.name)
             if (

@@ -98,6 +98,10 @@ class PeerTrust:
             self._reported_removals[link] = removed_names
             self._links.changed.notify()
 
+    def get_reported_removals(self) -> set[str]:
+        """Return the hubs whose removal is in effect at a member that this hub has dialled."""
+        return {name for link in self._links for name in self._reported_removals.get(link, ())}
+
     async def check_membership(self, hub_name: str) -> None:
         """Refuse a hub that a peer has removed. At a start, wait for the others: the removed one may answer first.
 

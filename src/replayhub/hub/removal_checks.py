@@ -10,9 +10,10 @@ from replayhub.errors import ConflictError, OverloadedError
 from replayhub.hub.catch_up import SYNC_TIMEOUT_SECONDS, catch_up_with_members, list_unconfirmed_hubs
 from replayhub.hub.survey import Surveyor
 from replayhub.node.base import Node
+from replayhub.node.links import call_each
 from replayhub.node.placement import COPY_COUNT
 from replayhub.store.files import CATALOG_RESERVE_BYTES
-from replayhub.transport.messages.status import HubStatus
+from replayhub.transport.messages.status import GetStatus, HubStatus
 from replayhub.units import format_count
 
 SCAN_STEP_SECONDS = 3.0
@@ -46,7 +47,7 @@ class LastCopyCheck:
         self._surveyor = surveyor
         self._scans: dict[str, _Scan] = {}
 
-    async def check_dead_hub(self, dead_name: str) -> None:
+    async def check_dead_hub(self, dead_name: str, *, assume_no_rollback: bool) -> None:
         """Raise ConflictError unless hubs other than `dead_name` hold every record and every saved segment.
 
         A large catalog takes several calls. All but the last raise OverloadedError.
@@ -65,12 +66,27 @@ class LastCopyCheck:
         if scan.last_copy_count:
             count = format_count(scan.last_copy_count, "segment")
             raise ConflictError(f"{dead_name} may hold the last copy of {count}. {ABANDON_REMEDY}")
-        if names := list_unconfirmed_hubs(self._node, dead_name):
+        names = list_unconfirmed_hubs(self._node, dead_name)
+        if names and not assume_no_rollback:
             raise ConflictError(
                 f"No known last copy is at stake: every listed segment has a copy without {dead_name}. "
                 f"But it has not answered since the start of {', '.join(names)}, which cannot list segments until it "
                 "does or is removed. It may hold the last copy of what a rollback to a snapshot removed there. "
-                f"{ABANDON_REMEDY} If no hub was rolled back, that abandons nothing."
+                "Nothing was changed. If no hub was rolled back, pass --assume-no-rollback, which keeps all other "
+                f"checks. Otherwise, start {dead_name} or see 'Bring back segments from a removed hub' in the runbook."
+            )
+        await self._check_survivors_answered(names, dead_name)
+
+    async def _check_survivors_answered(self, hub_names: list[str], dead_name: str) -> None:
+        """Raise ConflictError unless the rollback check of each of `hub_names` lacks only the answer of `dead_name`."""
+        links = [link for link in self._links if link.name in hub_names]
+        statuses = await call_each(links, GetStatus(), SYNC_TIMEOUT_SECONDS)
+        unanswered = {name: item.unanswered_hubs for name, item in statuses.items() if isinstance(item, HubStatus)}
+        unanswered[self._node.name] = self._node.rollback_check.list_unanswered_hubs()
+        if names := [name for name in hub_names if name not in unanswered or set(unanswered[name]) - {dead_name}]:
+            raise ConflictError(
+                f"The rollback check of {', '.join(names)} also lacks answers of hubs other than {dead_name}. "
+                "Nothing was changed. Run the command again when they are connected."
             )
 
     async def _sync_with_survivors(self, dead_name: str) -> None:

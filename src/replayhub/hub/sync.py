@@ -48,6 +48,9 @@ class HubSync:
         """Return the vector that is offered to peers, which includes pending records."""
         return self._catalog.vector.heads | self._catalog.pending_heads
 
+    def get_reported_removals(self) -> set[str]:
+        return self._trust.get_reported_removals()
+
     def has_peer(self) -> bool:
         """Return whether records can reach a second hub, whichever of the two dials."""
         return any(link.is_up or self._is_polling(link) for link in self._node.links)

@@ -31,6 +31,7 @@ class RollbackCheck:
         self._links = links
         self._stored_states: dict[HubLink, DiskState] = {}
         self._witness_names: set[str] = set()  # The hubs whose direct or relayed answers this process has checked.
+        self._skipped_names: set[str] = set()
         self._has_attempted = False
 
     async def run(self, needs_progress: Callable[[HubLink], bool], max_unanswered_count: int) -> None:
@@ -51,7 +52,16 @@ class RollbackCheck:
 
     def list_unanswered_hubs(self) -> list[str]:
         """Return the hubs whose answers this node lacks, until it has enough."""
-        return [] if self.is_confirmed else [link.name for link in self._links if link.name not in self._witness_names]
+        if self.is_confirmed:
+            return []
+        excluded_names = self._witness_names | self._skipped_names
+        return [link.name for link in self._links if link.name not in excluded_names]
+
+    def skip_hubs(self, hub_names: set[str]) -> None:
+        """Do not await `hub_names`. The caller must know that their answers are no longer required."""
+        if not hub_names <= self._skipped_names:
+            self._skipped_names |= hub_names
+            self._links.changed.notify()
 
     async def relay_inquiries(
         self, send_inquiry: Callable[[RelayDiskInquiry], Awaitable[dict[str, WitnessedDisk]]]
