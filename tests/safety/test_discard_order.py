@@ -1,6 +1,7 @@
 """A discard removes exactly the publications before it, whichever of a site's files and database is newer."""
 
 import asyncio
+import dataclasses
 import itertools
 
 import pytest
@@ -411,3 +412,23 @@ def test_restore_deletes_a_discarded_file_that_an_earlier_release_queued(run_sce
         return await scenario.resume_uploads()
 
     assert run_scenario(script) == "deleted"
+
+
+@pytest.mark.parametrize(("is_republished", "expected"), [(False, "deleted"), (True, "held")])
+def test_times_that_tar_truncates_distinguish_publications_within_one_second(run_scenario, is_republished, expected):
+    async def script(scenario):
+        node = scenario.site.node
+        node.environment = dataclasses.replace(
+            node.environment, get_wall_time=itertools.count(1e9 + 0.1, 1e-4).__next__
+        )
+        await scenario.publish_segment()
+        backup = scenario.take_backup()
+        await scenario.discard_segment()
+        if is_republished:
+            await scenario.publish_segment("second")
+            backup[0].names.update(scenario.site.disk.durable.names)
+        backup[0].names[scenario.upload.id].modified_time //= 1
+        await scenario.restore_site(backup, backup)
+        return await scenario.resume_uploads()
+
+    assert run_scenario(script) == expected

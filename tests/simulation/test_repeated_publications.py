@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from replayhub.errors import NotFoundError, OutboxFullError, StorageFullError
+from replayhub.errors import InvalidRequestError, NotFoundError, OutboxFullError, StorageFullError
 from replayhub.transport.messages.agent import Flush, GetReceipts
 from replayhub.transport.messages.safety import AcknowledgeLosses, DiscardOutbox
 from tests.harness import create_arrays
@@ -50,34 +50,81 @@ async def fill_outbox(world):
     await world.publish_segment(world.create_upload(1))
 
 
-NEEDS_SPACE = pytest.mark.xfail(
-    strict=True, raises=OutboxFullError, reason="CL10: the repeat may be the only intact copy."
-)
-
-
-@pytest.mark.parametrize("index", [pytest.param(0, id="saved", marks=NEEDS_SPACE), pytest.param(1, id="queued")])
-def test_repeat_needs_no_space_in_the_outbox(index):
+@pytest.mark.parametrize(("index", "expected_indexes"), [(0, [1, 0]), (1, [1])], ids=["saved", "queued"])
+def test_full_outbox_accepts_a_repeat(index, expected_indexes):
     async def script(world):
         await fill_outbox(world)
         site, upload = world.sites[0], world.create_upload(index)
         await world.create_channel(site).put_segment(upload, world.read_chunks(upload))
-        assert list(site.node.outbox.entries) == [world.create_upload(1).id]
+        assert list(site.node.outbox.entries) == [world.create_upload(item).id for item in expected_indexes]
 
     run_script(script, hub_count=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CL10: all receipts of a segment have its latest status.")
-@pytest.mark.parametrize("stopped_hub_count", [1, 2])
-def test_saved_segment_stays_saved(stopped_hub_count):
-    async def script(world):
-        segment_ids, channel = await world.save_segments(1), world.create_channel(world.sites[0])
-        for hub in world.hubs[:stopped_hub_count]:
-            hub.crash()
-        await asyncio.sleep(60)
-        await world.publish_segment(world.create_upload(0))
-        return await channel.call(GetReceipts(segment_ids)), await channel.call(Flush("producer"))
+def restart_site(world):
+    world.site.crash()
+    world.site.start()
+    world.advance_time(20)
 
-    assert run_script(script, hub_count=2) == (["saved"], 0)
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_repeats_and_new_segments_have_separate_limits(world, restarts):
+    agent, arrays = world.open_agent(timeout=3), [create_arrays() for _ in range(4)]
+    for item in arrays[:2]:
+        agent.publish(item, "liver").wait()
+    world.partition_machines([world.site])
+    agent.publish(arrays[0], "liver")
+    if restarts:
+        restart_site(world)
+    world.site.node.outbox.capacity_bytes = world.site.node.outbox.used_bytes
+    agent.publish(arrays[2], "liver")
+    for item in (arrays[1], arrays[3]):
+        with pytest.raises(OutboxFullError):
+            agent.publish(item, "liver")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_each_receipt_has_the_status_of_its_own_publication(world, monkeypatch, restarts):
+    agent, arrays, receipts = world.open_agent(), create_arrays(), []
+    for _ in range(2):  # No request tells these receipts that they are saved.
+        receipts.append(agent.publish(arrays, "liver"))
+        world.advance_time(10)
+    with monkeypatch.context() as patch:
+        patch.setattr("replayhub.site.uploader.Uploader._list_hubs", lambda _self: [])
+        receipts.append(agent.publish(arrays, "liver"))
+        if restarts:
+            restart_site(world)
+        start_time = world.loop.time()
+        receipts[0].wait()
+        assert world.loop.time() - start_time < 1
+        assert [receipt.status for receipt in receipts] == ["saved", "saved", "queued"]
+        with pytest.raises(TimeoutError):
+            agent.flush(3)
+    restart_site(world)
+    agent.flush()
+    assert [receipt.status for receipt in receipts] == ["saved"] * 3
+
+
+@pytest.mark.parametrize("is_uploaded_before_the_loss", [False, True])
+def test_saved_repeat_outlasts_the_database(world, is_uploaded_before_the_loss):
+    agent, arrays = world.open_agent(), create_arrays()
+    agent.publish(arrays, "liver").wait()
+    if not is_uploaded_before_the_loss:
+        world.partition_machines([world.site])
+    receipt = agent.publish(arrays, "liver")
+    if is_uploaded_before_the_loss:
+        agent.flush()
+    world.site.take_backup()
+    world.site.crash()
+    world.network.dropped_pairs.clear()
+    world.rebuild_site((*world.site.backup[:2], b""))
+    world.advance_time(30)
+    assert receipt.status == "saved"
+
+
+def test_receipt_ids_must_match_the_segment_ids(world):
+    with pytest.raises(InvalidRequestError, match="receipt_ids has 2 items, but ids has 1"):
+        world.call_node(world.site, GetReceipts(["a" * 64], receipt_ids=["first", None]))
 
 
 def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_its_file():
@@ -117,7 +164,6 @@ def lose_repeated_publication(world):
     """Save a segment, publish it again at a partitioned site, and delete its outbox file. Return both receipts."""
     agent, arrays = world.open_agent(), create_arrays()
     first_receipt = agent.publish(arrays, "liver")
-    agent.flush()
     world.advance_time(10)
     world.partition_machines([world.site])
     second_receipt = agent.publish(arrays, "liver")
@@ -126,13 +172,11 @@ def lose_repeated_publication(world):
     return first_receipt, second_receipt
 
 
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="CL10: all receipts of a segment have one status.")
 def test_first_receipt_stays_saved_after_the_loss_of_a_repeat(world):
     receipt, _ = lose_repeated_publication(world)
     assert receipt.status == "saved"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RC1: only the database marks a repeat as unconfirmed.")
 def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database(world):
     _, receipt = lose_repeated_publication(world)
     for hub in world.hubs:
@@ -141,14 +185,13 @@ def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database(world
     world.site.crash()
     world.network.dropped_pairs.clear()
     world.rebuild_site()
-    assert world.call_node(world.site, GetReceipts([receipt.segment_id])) != ["saved"]
+    with pytest.raises(NotFoundError):
+        receipt.wait()
 
 
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="FC2: all receipts of a segment have one status.")
 def test_receipt_stays_saved_after_the_discard_of_a_repeat_by_another_agent(world):
     arrays = create_arrays()
     receipt, second_agent = world.open_agent("first").publish(arrays, "liver"), world.open_agent("second")
-    receipt.wait()
     world.advance_time(10)
     world.partition_machines([world.site])
     second_agent.publish(arrays, "liver")

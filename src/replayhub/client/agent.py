@@ -103,16 +103,16 @@ class Agent:
         """Publish columns of equal row count, and return once they are durable in the site's outbox."""
         self._channel.check_usable()
         receipt = publish_segment(self._connection, self.name, arrays, task, self._session.id)
-        self._unconfirmed.add_segment(receipt.segment_id)
+        self._unconfirmed.add_receipt(receipt)
         return receipt
 
     def flush(self, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
         """Wait until everything published under this name is saved or pruned. Raise TimeoutError otherwise."""
-        deadline, segment_ids = Deadline(timeout), self._unconfirmed.list_ids()
+        deadline, receipts = Deadline(timeout), self._unconfirmed.list_receipts()
         try:
             while queued_count := (
                 self._connection.call(Flush(self.name, deadline.poll_seconds), deadline)
-                or self._unconfirmed.count_queued(segment_ids, deadline)  # A lost outbox is empty too.
+                or self._unconfirmed.count_queued(receipts, deadline)  # A lost outbox is empty too.
             ):
                 if not deadline.remaining_seconds:
                     raise WaitTimeoutError(f"{queued_count} segments were not saved within {timeout:g} s.")

@@ -8,7 +8,7 @@ from typing import Any, Literal
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.segment.encoding import encode_segment
-from replayhub.transport.messages.agent import GetReceipts
+from replayhub.transport.messages.agent import GetReceipts, PublicationStatus
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Upload
 
 ReceiptStatus = Literal["queued", "saved", "pruned"]
@@ -16,9 +16,21 @@ ReceiptStatus = Literal["queued", "saved", "pruned"]
 
 def _create_loss_error(segment_ids: list[str]) -> NotFoundError:
     return NotFoundError(
-        f"Segment {', '.join(segment_ids)} is not confirmed as saved, because the outbox file of its latest "
-        "publication was lost, damaged or discarded. Publish it again."
+        f"Segment {', '.join(segment_ids)} is not confirmed as saved, because the outbox file or the record of "
+        "this publication was lost, damaged or discarded. Publish it again."
     )
+
+
+def _request_statuses(
+    connection: NodeConnection, receipts: list["Receipt"], wait_seconds: float, deadline: Deadline | None
+) -> list[PublicationStatus]:
+    """A site that has lost its database may no longer know that a publication was saved, so its receipt does."""
+    segment_ids, receipt_ids = [item.segment_id for item in receipts], [item._receipt_id for item in receipts]
+    statuses = connection.call(GetReceipts(segment_ids, wait_seconds, receipt_ids), deadline)
+    for index, receipt in enumerate(receipts):
+        if statuses[index] == "saved" or (receipt._was_saved and statuses[index] != "pruned"):
+            receipt._was_saved, statuses[index] = True, "saved"
+    return statuses
 
 
 class UnconfirmedSegments:
@@ -26,46 +38,55 @@ class UnconfirmedSegments:
 
     def __init__(self, connection: NodeConnection) -> None:
         self._connection = connection
-        self._ids: dict[str, None] = {}
+        self._receipts: dict[str, Receipt] = {}  # The latest one by segment ID. Its upload saves the earlier ones too.
         self._compaction_count = MAX_BATCH_ID_COUNT
 
-    def list_ids(self) -> list[str]:
-        return list(self._ids)
+    def list_receipts(self) -> list["Receipt"]:
+        return list(self._receipts.values())
 
-    def add_segment(self, segment_id: str) -> None:
-        self._ids[segment_id] = None
-        if len(self._ids) >= self._compaction_count:  # Bounds the memory of a process that never flushes.
+    def add_receipt(self, receipt: "Receipt") -> None:
+        self._receipts[receipt.segment_id] = receipt
+        if len(self._receipts) >= self._compaction_count:  # Bounds the memory of a process that never flushes.
             with contextlib.suppress(UnavailableError):
-                self._remove_confirmed(self.list_ids(), Deadline(0))
-            self._compaction_count = MAX_BATCH_ID_COUNT + 2 * len(self._ids)
+                self._remove_confirmed(self.list_receipts(), Deadline(0))
+            self._compaction_count = MAX_BATCH_ID_COUNT + 2 * len(self._receipts)
 
-    def count_queued(self, segment_ids: list[str], deadline: Deadline) -> int:
-        """Return how many of `segment_ids` are queued. Raise NotFoundError, once, for those that are lost."""
-        statuses = self._remove_confirmed(segment_ids, deadline)
-        if lost_ids := [segment_id for segment_id, status in statuses.items() if status == "unknown"]:
-            for segment_id in lost_ids:
-                self._ids.pop(segment_id, None)
-            raise _create_loss_error(lost_ids)
+    def count_queued(self, receipts: list["Receipt"], deadline: Deadline) -> int:
+        """Return how many of `receipts` are queued. Raise NotFoundError, once, for those that are lost."""
+        statuses = self._remove_confirmed(receipts, deadline)
+        if lost_receipts := [receipt for receipt, status in statuses.items() if status == "unknown"]:
+            for receipt in lost_receipts:
+                self._remove_receipt(receipt)
+            raise _create_loss_error([receipt.segment_id for receipt in lost_receipts])
         return len(statuses)
 
-    def _remove_confirmed(self, segment_ids: list[str], deadline: Deadline) -> dict[str, str]:
-        """Forget the saved and pruned ones among `segment_ids`, and return the statuses of the others."""
-        statuses: dict[str, str] = {}
-        for start in range(0, len(segment_ids), MAX_BATCH_ID_COUNT):
-            request = GetReceipts(segment_ids[start : start + MAX_BATCH_ID_COUNT], deadline.poll_seconds)
-            for segment_id, status in zip(request.ids, self._connection.call(request, deadline), strict=True):
+    def _remove_confirmed(self, receipts: list["Receipt"], deadline: Deadline) -> dict["Receipt", str]:
+        """Forget the saved and pruned ones among `receipts`, and return the statuses of the others."""
+        statuses: dict[Receipt, str] = {}
+        for start in range(0, len(receipts), MAX_BATCH_ID_COUNT):
+            batch = receipts[start : start + MAX_BATCH_ID_COUNT]
+            batch_statuses = _request_statuses(self._connection, batch, deadline.poll_seconds, deadline)
+            for receipt, status in zip(batch, batch_statuses, strict=True):
                 if status in {"saved", "pruned"}:
-                    self._ids.pop(segment_id, None)
+                    self._remove_receipt(receipt)
                 else:
-                    statuses[segment_id] = status
+                    statuses[receipt] = status
         return statuses
+
+    def _remove_receipt(self, receipt: "Receipt") -> None:
+        if self._receipts.get(receipt.segment_id) is receipt:
+            self._receipts.pop(receipt.segment_id, None)
 
 
 class Receipt:
     """Proof that a segment is durable in the site's outbox, from which the site uploads it until it is saved."""
 
-    def __init__(self, connection: NodeConnection, segment_id: str) -> None:
+    _receipt_id: str | None = None  # A site or a pickle of an earlier release has none.
+    _was_saved = False
+
+    def __init__(self, connection: NodeConnection, segment_id: str, receipt_id: str | None = None) -> None:
         self.segment_id = segment_id
+        self._receipt_id = receipt_id
         self._connection: NodeConnection | tuple[Path, float] = connection
 
     def __getstate__(self) -> dict[str, Any]:
@@ -79,13 +100,13 @@ class Receipt:
 
     @property
     def status(self) -> ReceiptStatus:
-        """The present status, as the site reports it."""
+        """The present status of this publication. Only a prune changes "saved"."""
         return self._request_status(0.0, None)
 
     def _request_status(self, wait_seconds: float, deadline: Deadline | None) -> ReceiptStatus:
         if isinstance(connection := self._connection, tuple):
             connection = self._connection = NodeConnection.from_agent_kit(*connection)
-        (status,) = connection.call(GetReceipts([self.segment_id], wait_seconds), deadline)
+        (status,) = _request_statuses(connection, [self], 0.0 if self._was_saved else wait_seconds, deadline)
         if status == "unknown":
             raise _create_loss_error([self.segment_id])
         return status
@@ -114,5 +135,6 @@ def publish_segment(
     segment = encode_segment(arrays, task)
     upload = Upload(segment.id, segment.size, agent_name, session=session_id)
     with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
-        connection.retry(lambda: connection.channel.put_segment(upload, segment.buffers))
+        result = connection.retry(lambda: connection.channel.put_segment(upload, segment.buffers))
+        return Receipt(connection, segment.id, result.receipt_id)
     return Receipt(connection, segment.id)

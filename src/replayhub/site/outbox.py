@@ -10,6 +10,7 @@ from functools import partial
 from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal, gather_all
 from replayhub.errors import (
+    InvalidRequestError,
     LimitExceededError,
     NotFoundError,
     OutboxFullError,
@@ -20,6 +21,7 @@ from replayhub.errors import (
 from replayhub.node.base import Node
 from replayhub.segment.header import validate_size
 from replayhub.site.publication_records import ID_PREFIX_LENGTH, UNRECORDED_AGENT, Publication, PublicationRecords
+from replayhub.site.receipt_log import FIRST_RECEIPT_ID, ReceiptLog
 from replayhub.site.repeats import RepeatedPublications
 from replayhub.site.reporter import DISCARDS_KEY
 from replayhub.store.incoming import IncomingSegment
@@ -72,6 +74,7 @@ class OutboxEntry:
     last_error: str | None = None
     failure_count: int = 0
     is_unreadable: bool = False
+    is_repeat: bool = False  # The segment was saved before it was queued.
     verified_status: FileStatus | None = None  # Of its file, when this process last hashed it.
 
     def __post_init__(self) -> None:
@@ -113,6 +116,7 @@ class Outbox:
         self.arrivals: dict[IncomingSegment, Upload] = {}  # Publications in progress, until the uploader takes them.
         self.listing_errors: dict[str, str] = {}  # By shard, until this process has listed it.
         self.used_bytes = 0
+        self._repeat_bytes = 0  # The part of `used_bytes` in entries with `is_repeat`.
         self.changed = Signal()
         self._node = node
         self._database = node.database
@@ -122,8 +126,9 @@ class Outbox:
         discards = node.database.get_value(DISCARDS_KEY, list[Discard]) or []
         self.records = PublicationRecords(self._files, node.database, discards)
         self.repeats = RepeatedPublications(node)
+        self._receipts = ReceiptLog(node.database)
         self._incomplete_ids: list[str] = []  # Loaded entries that lack a record or a row.
-        self._upgraded_times: dict[str, float] = {}  # The publication time of each file of an earlier release.
+        self._upgraded_times: dict[str, float] = {}  # The modification time for each file of an earlier release.
         self._pruned_ids: list[str] = []
         node.catalog.prune_listeners.append(self._apply_prunes)
         self._load_entries(set(discards))
@@ -144,7 +149,7 @@ class Outbox:
                 for row in rows:
                     row.earlier_nonces = frozenset(key for key in nonces if Discard(prefix, key) in database_discards)
                 if rows and segment_id not in recorded and not self._node.disk.is_recovering:
-                    self._upgraded_times[segment_id] = rows[-1].time
+                    self._upgraded_times[segment_id] = rows[-1].get_modified_time(may_follow_discard=bool(nonces))
             publications = recorded.get(segment_id, rows)
             if segment_id in sizes and all(map(self.records.is_discarded, publications)):
                 # A database that is newer than the files may know of a later publication, which needs this file.
@@ -157,8 +162,9 @@ class Outbox:
             row_agents = {UNRECORDED_AGENT, *(row.agent for row in rows)}
             if segment_id not in recorded or any(item.agent not in row_agents for item in entry.publications):
                 self._incomplete_ids.append(segment_id)
+        repeated_ids = self._receipts.list_unsaved_ids()
         for entry in sorted(entries, key=lambda entry: entry.time):
-            self._insert_entry(entry.upload, entry.publications)
+            self._insert_entry(entry.upload, entry.publications, is_repeat=entry.upload.id in repeated_ids)
             if entry.upload.id not in file_ids and entry.upload.id[:2] not in self.listing_errors:
                 self._mark_lost(entry.upload.id)
 
@@ -238,11 +244,19 @@ class Outbox:
         return entry is not None and not any(map(self.records.follows_all_discards, entry.publications))
 
     def _insert_entry(
-        self, upload: Upload, new_publications: list[Publication], verified_status: FileStatus | None = None
+        self,
+        upload: Upload,
+        new_publications: list[Publication],
+        verified_status: FileStatus | None = None,
+        *,
+        is_repeat: bool = False,
     ) -> None:
         previous, publications = self.entries.get(upload.id), self.list_publications([upload.id]) + new_publications
-        self.used_bytes += upload.size - (previous.upload.size if previous else 0)
-        entry = self.entries.setdefault(upload.id, OutboxEntry(upload, publications[0].time, publications))
+        added_bytes = upload.size - (previous.upload.size if previous else 0)
+        entry = previous or OutboxEntry(upload, publications[0].time, publications, is_repeat=is_repeat)
+        self.entries[upload.id] = entry
+        self.used_bytes += added_bytes
+        self._repeat_bytes += added_bytes * entry.is_repeat
         entry.upload, entry.status = upload, "queued"
         entry.is_unreadable, entry.verified_status = False, verified_status
         entry.set_publications(publications)
@@ -255,22 +269,29 @@ class Outbox:
         size = validate_size(upload.size)  # Before the cache evicts anything for it.
         if size > self.capacity_bytes:
             raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self.capacity_bytes} bytes.")
-        await self._node.cache.reclaim_space(0, extra_disk_bytes=upload.size)
-        await self._wait_for_space(upload.id, upload.size)
+        cache = self._node.cache
+        # If even an empty cache leaves too little space, `create_incoming` refuses the segment without an eviction.
+        await cache.reclaim_space(0, size if size <= self._files.get_spare_bytes() + cache.used_bytes else 0)
+        await self._wait_for_space(upload.id, size, is_repeat=self._was_saved(upload.id))
         time, was_saved = self._node.environment.get_wall_time(), self._was_saved(upload.id)
         try:
             async with self._announce_arrival(upload) as incoming:
                 await incoming.receive(chunks)
                 async with self._locks.hold(upload.id):
-                    await self._store_publication(incoming, upload, time, was_saved=was_saved)
+                    # An add that has arrived meanwhile may be from this publication's own upload, so it is ignored.
+                    was_saved = was_saved or self._has_outcome(upload.id)
+                    receipt_id = await self._store_publication(incoming, upload, time, was_saved=was_saved)
         except StorageFullError as error:
             raise OutboxFullError(f"The outbox of {self._node.name} has no space. {error}") from error
         # The verified file and its name are synced, and every start queues all such files again.
-        return UploadResult("queued")
+        return UploadResult("queued", receipt_id)
 
     def _was_saved(self, segment_id: str) -> bool:
         is_listed = bool(self._node.catalog.look_up([segment_id], skip_damaged_adds=True).adds)
-        return is_listed or self._has_row_status(segment_id, "saved")
+        return is_listed or self._has_outcome(segment_id)
+
+    def _has_outcome(self, segment_id: str) -> bool:
+        return self._has_row_status(segment_id, "saved") or self._receipts.has_rows(segment_id)
 
     def _has_row_status(self, segment_id: str, status: PublicationStatus) -> bool:
         sql = "SELECT 1 FROM publications WHERE id = unhex(?) AND status = ?"
@@ -278,7 +299,9 @@ class Outbox:
 
     async def _store_publication(
         self, incoming: IncomingSegment, upload: Upload, time: float, *, was_saved: bool
-    ) -> None:
+    ) -> str:
+        """Return the ID of the publication's receipt."""
+
         def record_unsaved(transaction: Transaction) -> None:
             transaction.execute(_INSERT_UNSAVED, upload.id, upload.size)
             if was_saved:
@@ -291,21 +314,28 @@ class Outbox:
             publication.time += 1e-6  # The wall clock has repeated a value.
         if len(repeats) >= MAX_REPEAT_COUNT:  # The first record attributes the segment, so it stays.
             await self._remove_publications(self.entries.get(upload.id) or self.lost_entries[upload.id], repeats[1:2])
+        # An unchecked disk may lack a discard.
+        modified_time = publication.get_modified_time(may_follow_discard=bool(nonces) or not self._node.is_ready)
+        if was_saved:
+            is_first_saved = self._get_statuses([upload.id], skip_damaged_adds=True) == ["saved"]
+            await self._receipts.record_repeat(upload.id, publication.receipt_id, is_first_saved=is_first_saved)
         try:
             await incoming.publish_durably(self._insert_rows([publication]))
             # These report a missing file as a loss, so they are written after its name and before its receipt.
             await gather_all(
                 self.records.store_publications([publication]),
                 self._database.write(record_unsaved),
-                self._files.run_blocking(lambda: self._files.volume.set_modified_time(upload.id, publication.time)),
+                self._files.run_blocking(lambda: self._files.volume.set_modified_time(upload.id, modified_time)),
             )
         except (UnavailableError, asyncio.CancelledError):
             if upload.id not in self.entries and self._files.volume.get_status(upload.id):
-                self._insert_entry(upload, [publication])  # The next start would queue it, so a recall must find it.
+                # The next start would queue it, so a recall must find it.
+                self._insert_entry(upload, [publication], is_repeat=was_saved)
             elif entry := self.entries.get(upload.id):
                 entry.set_publications([*entry.publications, publication])  # Its record may exist.
             raise
-        self._insert_entry(upload, [publication], self._files.volume.get_status(upload.id))
+        self._insert_entry(upload, [publication], self._files.volume.get_status(upload.id), is_repeat=was_saved)
+        return publication.receipt_id if was_saved else FIRST_RECEIPT_ID
 
     async def _remove_publications(self, entry: OutboxEntry, publications: list[Publication]) -> None:
         await self.records.delete_publications(publications)
@@ -321,14 +351,17 @@ class Outbox:
             finally:
                 self.arrivals.pop(incoming, None)
 
-    async def _wait_for_space(self, segment_id: str, size: int) -> None:
+    async def _wait_for_space(self, segment_id: str, size: int, *, is_repeat: bool) -> None:
+        """Repeats of saved segments have `capacity_bytes` of their own, so that they displace no new segment."""
+
         def count_entries() -> int:
             return len(self.entries) + len(self.lost_entries)
 
         def has_space() -> bool:
             if segment_id in self.entries:  # A repeat replaces the file.
                 return True
-            needed_bytes = self.used_bytes + self._files.incoming_bytes + size
+            used_bytes = self._repeat_bytes if is_repeat else self.used_bytes - self._repeat_bytes
+            needed_bytes = used_bytes + self._files.incoming_bytes + size
             return needed_bytes <= self.capacity_bytes and count_entries() < MAX_ENTRY_COUNT
 
         if not await self.changed.wait_until(has_space, FULL_WAIT_SECONDS):
@@ -343,6 +376,9 @@ class Outbox:
         def record_outcome(transaction: Transaction) -> None:
             transaction.execute("UPDATE publications SET status = ? WHERE id = unhex(?)", status, segment_id)
             transaction.execute(_DELETE_UNSAVED, segment_id)
+            if status == "saved":
+                loaded_ids = [item.receipt_id for item in publications if not item.is_from_this_process]
+                self._receipts.record_upload(transaction, segment_id, loaded_ids)
 
         async with self._locks.hold(segment_id):
             if segment_id not in self.entries:
@@ -389,7 +425,8 @@ class Outbox:
             with contextlib.suppress(DiskError):  # P1: an unreadable file may be the only copy, so it is queued too.
                 if await self._files.verify_file(segment_id) is None:
                     return
-            self._insert_entry(self.lost_entries[segment_id].upload, [])
+            entry = self.lost_entries[segment_id]
+            self._insert_entry(entry.upload, [], is_repeat=entry.is_repeat)
 
     def _mark_lost(self, segment_id: str) -> None:
         logger.error("The outbox file of %s is damaged or missing. Its agent must publish it again.", segment_id)
@@ -457,7 +494,9 @@ class Outbox:
         await self.records.delete_publications(self.list_publications([segment_id]))
 
     def _remove_entry(self, segment_id: str) -> None:
-        self.used_bytes -= self.entries.pop(segment_id).upload.size
+        entry = self.entries.pop(segment_id)
+        self.used_bytes -= entry.upload.size
+        self._repeat_bytes -= entry.upload.size * entry.is_repeat
         self.changed.notify()
 
     def _apply_prunes(self, transaction: Transaction, segment_ids: list[str]) -> None:
@@ -468,6 +507,7 @@ class Outbox:
         # The prune record answers receipts from now on. If the process ends before it deletes a file, the next one
         # queues that file again, and its uploader finds the prune.
         transaction.execute(f"DELETE FROM publications WHERE {ID_IN_LIST}", encode_list(segment_ids))
+        self._receipts.delete_rows(transaction, segment_ids)
         transaction.on_commit(queue_deletions)
 
     async def delete_pruned(self) -> None:
@@ -486,19 +526,39 @@ class Outbox:
         return next(iter(self._database.query(sql, segment_id)), None)
 
     async def handle_get_receipts(self, _principal: Principal, request: GetReceipts) -> list[PublicationStatus]:
-        def get_entry_statuses() -> dict[str, PublicationStatus]:
-            return {segment_id: self.entries[segment_id].status for segment_id in self.entries.keys() & request.ids}
+        receipt_ids = request.receipt_ids or [None] * len(request.ids)
+        if len(receipt_ids) != len(request.ids):
+            raise InvalidRequestError(f"receipt_ids has {len(receipt_ids)} items, but ids has {len(request.ids)}.")
+        receipts = list(zip(request.ids, receipt_ids, strict=True))
 
-        await self.changed.wait_until(lambda: "queued" not in get_entry_statuses().values(), request.wait_seconds)
-        lookup = self._node.catalog.look_up(request.ids)
+        def find_saved() -> set[tuple[str, str | None]]:
+            return {(key, name) for key, name in receipts if name and self._receipts.is_saved(key, name)}
+
+        def has_no_queued() -> bool:
+            return all(self.entries[key].status != "queued" for key in self.entries.keys() & awaited_ids)
+
+        awaited_ids = {segment_id for segment_id, _ in set(receipts) - find_saved()}
+        await self.changed.wait_until(has_no_queued, request.wait_seconds)
+        statuses, saved_receipts = self._get_statuses(request.ids), find_saved()
+        for index, (segment_id, receipt_id) in enumerate(receipts):
+            if statuses[index] != "pruned" and (segment_id, receipt_id) in saved_receipts:
+                statuses[index] = "saved"
+            elif statuses[index] == "saved" and receipt_id not in {None, FIRST_RECEIPT_ID}:
+                # R4: the add and the rows may precede this repeat. Only an entry's status is from a later upload.
+                statuses[index] = "saved" if segment_id in self.entries else "unknown"
+        return statuses
+
+    def _get_statuses(self, segment_ids: list[str], *, skip_damaged_adds: bool = False) -> list[PublicationStatus]:
+        """Return the status of the latest known publication of each segment."""
+        lookup = self._node.catalog.look_up(segment_ids, skip_damaged_adds=skip_damaged_adds)
         sql = (
             f"SELECT lower(hex(id)), status FROM publications WHERE {ID_IN_LIST} AND status != 'queued' ORDER BY status"
         )
         statuses: dict[str, PublicationStatus] = dict.fromkeys(lookup.adds, "saved")
-        statuses.update(self._database.query(sql, encode_list(request.ids)))
-        statuses.update(get_entry_statuses())
+        statuses.update(self._database.query(sql, encode_list(segment_ids)))
+        statuses.update({key: self.entries[key].status for key in self.entries.keys() & segment_ids})
         statuses.update(dict.fromkeys(lookup.prunes, "pruned"))
-        return [statuses.get(segment_id, "unknown") for segment_id in request.ids]
+        return [statuses.get(segment_id, "unknown") for segment_id in segment_ids]
 
     async def handle_acknowledge_losses(self, _principal: Principal, request: AcknowledgeLosses) -> list[str]:
         for segment_id in request.ids:

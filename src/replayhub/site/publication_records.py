@@ -53,9 +53,23 @@ class Publication:
     def reported_agent(self) -> str:
         return UNKNOWN_NAME if self.agent == UNRECORDED_AGENT else self.agent
 
+    @property
+    def receipt_id(self) -> str:
+        return f"{self.create_discard().nonce:016x}"
+
+    def get_modified_time(self, *, may_follow_discard: bool) -> float:
+        """Return the modification time for the file. Its second, modulo 4, is 2 if `may_follow_discard`, or else 0."""
+        seconds, fraction = divmod(round(self.time, 6), 1)
+        return (seconds // 4 + 1) * 4 + 2 * may_follow_discard + fraction
+
     def matches_file(self, modified_time: float) -> bool:
-        """Return whether this publication wrote the file with `modified_time`, which `tar` truncates to seconds."""
-        return f"{modified_time:.6f}" == f"{self.time:.6f}" or modified_time == int(self.time)
+        """Return whether this publication wrote the file with `modified_time`, which `tar` truncates to seconds.
+
+        A truncated time may be that of another publication, so it matches only if that one follows no discard (P1).
+        """
+        first_time, later_time = (self.get_modified_time(may_follow_discard=value) for value in (False, True))
+        exact_times = {f"{time:.6f}" for time in (self.time, first_time, later_time)}
+        return f"{modified_time:.6f}" in exact_times or modified_time == int(first_time)
 
     def create_discard(self) -> Discard:
         """Return the discard that names this publication. Its row in `publications` yields the same one."""

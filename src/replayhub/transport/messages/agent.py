@@ -5,7 +5,17 @@ from typing import Annotated, Generic, Literal
 import msgspec
 
 from replayhub.names import Name, SegmentId
-from replayhub.transport.messages.base import Count, Empty, Names, R, Reason, Request, SegmentIds, WaitSeconds
+from replayhub.transport.messages.base import (
+    MAX_BATCH_ID_COUNT,
+    Count,
+    Empty,
+    Names,
+    R,
+    Reason,
+    Request,
+    SegmentIds,
+    WaitSeconds,
+)
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.transport.messages.sync import DiskVersion
 
@@ -133,6 +143,8 @@ class GetReceipts(Request[list[PublicationStatus]]):
 
     ids: SegmentIds
     wait_seconds: WaitSeconds = 0.0
+    # For each of `ids`, the `receipt_id` of an `UploadResult`. None means the latest publication that the site knows.
+    receipt_ids: Annotated[list[Name | None], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)] = []
 
 
 class Flush(Request[int]):

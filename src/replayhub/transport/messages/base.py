@@ -91,5 +91,6 @@ class Upload(msgspec.Struct, frozen=True):
         return f"{REPLICAS_PATH if self.is_replica else SEGMENTS_PATH}{self.id}?{query}"
 
 
-class UploadResult(msgspec.Struct):
+class UploadResult(msgspec.Struct, omit_defaults=True):
     status: Literal["queued", "stored", "saved"]  # In a site's outbox; on one hub; on two hubs and in the catalog.
+    receipt_id: Name | None = None  # From a site. It names this publication in `GetReceipts`.

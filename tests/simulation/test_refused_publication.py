@@ -9,7 +9,6 @@ from tests.simulation.agent import yield_once
 from tests.simulation.test_prefetch import save_segment
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RS3: the site empties its cache before the refusal")
 def test_publication_larger_than_the_disk_evicts_nothing():
     async def run_scenario(world):
         cached_id, site = await save_segment(world), world.sites[0]
