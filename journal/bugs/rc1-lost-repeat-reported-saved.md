@@ -5,7 +5,7 @@
 - **Cause:** the fix of CL10 took a listing, and the absence of a reported loss, for evidence of two replicas.
 - **Fix:** that fix is undone. A queued segment is `saved` only by the answer to its upload.
 - **Test:** `tests/simulation/test_repeated_publications.py::test_repeat_of_a_lost_segment_is_queued_while_no_hub_can_save`.
-- **Cost:** CL10 is open again.
+- **Cost:** it reopened CL10, which was fixed later.
 
 ## After the loss of the repeat's outbox file
 
@@ -15,7 +15,10 @@
   until an upload completes.
 - **Tests:** `test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_its_file` and
   `test_only_an_upload_saves_a_repeat_whose_file_was_lost`, in the same file.
-- **Cost:** Earlier receipts of the segment then raise `NotFoundError` too, even if two hubs have it. That is listed under
-  CL10, with the expected failure `test_first_receipt_stays_saved_after_the_loss_of_a_repeat`.
-- **Open:** The status is lost with the database. The expected failure is
-  `test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database`.
+
+## After the loss of the database too
+
+- **Symptom and cause:** The status `unknown` was lost with the database, so the receipt followed the listing again.
+- **Fix:** The [receipt names its publication](../receipt-ids.md), and only a row that an upload wrote confirms it.
+- **Test:** `test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database`.
+- **Cost:** After that loss, a saved repeat whose receipt nobody had polled raises `NotFoundError`.
