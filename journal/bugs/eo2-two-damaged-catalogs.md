@@ -1,17 +1,15 @@
 # EO2: Two hubs discard their damaged catalogs at once
 
-- **Found by:** a model tester, on real processes. A model wrote the partial fix. The bug is open.
+- **Found by:** a model tester, on real processes. Models wrote the fixes.
 - **Symptom:** the root page of `records` was damaged at both hubs. After `verify`, 0 of 9 saved segments were listed, a
   pruned ID got 404 instead of 410, and `status --check` exited 0. The segment files remained.
-- **Cause:** a hub discards its whole catalog for one damaged page, and hubs that all recover become ready with empty
-  catalogs. `verify` scrubbed all hubs at once.
-- **Partial fix:** `verify` scrubs one hub at a time, only while it has seen no problem with any hub, and ends at the
-  first scrub that fails.
-- **Test:** `tests/network/test_catalog_scrub.py`; `tests/known_issues/test_two_damaged_catalogs.py` for the remainder.
-- **Cost:** the scrub times add up. While a hub is down or lags, `verify` does not read catalog pages from the disk.
-
-## Given up
-
-The tester's case still fails with the partial fix: `verify` scrubbed only hub-1, but hub-2 discarded its catalog too,
-presumably when hub-1's recovery made it read the damaged page. A restart of both hubs has the same effect without
-`verify`. Salvaging the intact records of `damaged.db` was not tried.
+- **Cause:** a hub discarded its whole catalog for one damaged page, and ended its recovery once every member had
+  answered, even if those had lost their catalogs too.
+- **Failed attempt:** `verify` scrubbed one hub at a time. The second hub still discarded its catalog, presumably when the
+  first one's recovery made it read the damaged page.
+- **Fix:** see [catalog salvage](../catalog-salvage.md). The tester's script now lists 9 of 9, and the pruned ID gets 410.
+- **Test:** `tests/network/test_catalog_salvage.py`.
+- **Cost:** two marker files in `data/`, and two message fields with defaults. If no hub can read a record, or if a hub
+  cannot tell what its catalog held while another hub recovers, the recovery waits for the operator. A full disk
+  [frees `damaged.db`](hu11-full-hub-rebuild.md) only while no other hub is recovering. A wiped hub of an earlier release
+  does not wait for a peer's salvage.

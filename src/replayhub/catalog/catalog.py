@@ -28,7 +28,7 @@ class Catalog(CatalogView):
         # Called on commit with the positions in effect that were collected or restored.
         self.rewrite_listeners: list[Callable[[list[int]], None]] = []
 
-    async def append_records(self, stream: int, records: Sequence[msgspec.Struct]) -> Dot:
+    async def append_records(self, stream: int, records: Sequence[msgspec.Struct | msgspec.Raw]) -> Dot:
         """Store new records of this hub's `stream` as pending, and return the dot of the last one."""
 
         bodies = list(map(msgspec.msgpack.encode, records))

@@ -37,10 +37,7 @@ def maintain_table_checksum(connection: apsw.Connection, table: str, condition: 
 
     The triggers are temporary, so only the writes of `connection` update the checksum.
     """
-    names = [name for (name,) in connection.execute("SELECT name FROM pragma_table_info(?)", (table,))]
-    checksum = f"compute_row_checksum({', '.join(f'CAST({{row}}.{name} AS BLOB)' for name in names)})"
-    key = f"'checksum/{table}'"
-    sum_query = f"SELECT coalesce(sum({checksum}), 0) FROM {table} WHERE {condition}".format(row=table)
+    checksum, key, sum_query = _create_checksum_sql(connection, table, condition)
     connection.execute(f"INSERT OR IGNORE INTO node_state VALUES ({key}, ({sum_query}))")
     for event, row, sign in (
         ("INSERT", "new", "+"),
@@ -52,7 +49,20 @@ def maintain_table_checksum(connection: apsw.Connection, table: str, condition: 
             f"CREATE TEMP TRIGGER IF NOT EXISTS {table}_{event}_{row} AFTER {event} ON main.{table} WHEN {condition} "
             f"BEGIN UPDATE node_state SET value = value {sign} {checksum} WHERE key = {key}; END".format(row=row)
         )
+    return matches_table_checksum(connection, table, condition)
+
+
+def matches_table_checksum(connection: apsw.Connection, table: str, condition: str) -> bool:
+    _, key, sum_query = _create_checksum_sql(connection, table, condition)
     return bool(connection.execute(f"SELECT value = ({sum_query}) FROM node_state WHERE key = {key}").get)
+
+
+def _create_checksum_sql(connection: apsw.Connection, table: str, condition: str) -> tuple[str, str, str]:
+    """Return the expression for the checksum of `{row}`, the key of the stored sum, and the query for the sum."""
+    names = [name for (name,) in connection.execute("SELECT name FROM pragma_table_info(?)", (table,))]
+    checksum = f"compute_row_checksum({', '.join(f'CAST({{row}}.{name} AS BLOB)' for name in names)})"
+    sum_query = f"SELECT coalesce(sum({checksum}), 0) FROM {table} WHERE {condition}".format(row=table)
+    return checksum, f"'checksum/{table}'", sum_query
 
 
 def _compute_row_checksum(*columns: Any) -> int:

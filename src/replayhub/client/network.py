@@ -32,6 +32,8 @@ def is_serving(status: HubStatus) -> bool:
 
 def describe_state(status: HubStatus | SiteStatus) -> str:
     suffix = f", and waits for {', '.join(status.waiting_for)}" if status.waiting_for else ""
+    if isinstance(status, HubStatus) and status.recovery_fault:
+        return f"{status.name} is {status.state}{suffix}. {status.recovery_fault}"
     return f"{status.name} is {status.state}{suffix}."
 
 

@@ -21,20 +21,20 @@ class Ownership:
     def __init__(self, data_path: Path, identity: NodeIdentity) -> None:
         self._data_path = data_path
         self._identity = identity
-        self._owner = f"{identity.name} of network {identity.network_id}"
+        self.owner = f"{identity.name} of network {identity.network_id}"
         self.is_hub = Settings(identity.settings).get(HubMember, identity.name) is not None
         self._volume_paths = [data_path / "segments", data_path / "cache"]
 
     def refuse_data(self, owner: str, path: Path | None = None, remedy: str = "") -> NoReturn:
         raise ConfigurationError(
-            f"{path or self._data_path} belongs to {owner}, not to {self._owner}. Put this node's own data there. "
+            f"{path or self._data_path} belongs to {owner}, not to {self.owner}. Put this node's own data there. "
             f"{remedy}If that is lost, move this away and start with --rebuild."
         )
 
     def check_volumes(self) -> None:
         for path in self._volume_paths:
             with contextlib.suppress(FileNotFoundError):
-                if (owner := (path / "owner").read_text(errors="replace").strip()) != self._owner:
+                if (owner := (path / "owner").read_text(errors="replace").strip()) != self.owner:
                     self._repair_or_refuse(path, owner)
 
     def _repair_or_refuse(self, path: Path, owner: str) -> None:
@@ -46,12 +46,12 @@ class Ownership:
             self.refuse_data(f"{owner!r:.200}", path, "If only its file 'owner' is damaged, correct that. ")
         if has_name:
             with contextlib.suppress(StorageFullError), translate_os_errors():
-                write_file_atomically(path / "owner", f"{self._owner}\n".encode(), 0o640)
+                write_file_atomically(path / "owner", f"{self.owner}\n".encode(), 0o640)
         else:  # It names no node, so `check_unowned_segments` decides.
             (path / "owner").unlink()
 
     def check_database(self, database: Database) -> None:
-        if (owner := database.get_value("owner", str)) and owner != self._owner:
+        if (owner := database.get_value("owner", str)) and owner != self.owner:
             self.refuse_data(repr(owner), self._data_path / "catalog.db")
         if database.query("SELECT 1 FROM sqlite_schema WHERE name = ?", "cursors" if self.is_hub else "replicas"):
             self.refuse_data("a site" if self.is_hub else "a hub", self._data_path / "catalog.db")
@@ -74,10 +74,10 @@ class Ownership:
                 if is_database_lost:
                     raise ConfigurationError(
                         f"{path} names no owner and has no database, so its files may be another network's. If they "
-                        f"are this node's, write {self._owner!r} to {path / 'owner'}. Otherwise move them away."
+                        f"are this node's, write {self.owner!r} to {path / 'owner'}. Otherwise move them away."
                     )
                 # A restored database knows none of the node's own later files either, and those may be the only copies.
-                remedy = f"If it is this node's, and newer than a restored database, write {self._owner!r} to 'owner'. "
+                remedy = f"If it is this node's, and newer than a restored database, write {self.owner!r} to 'owner'. "
                 self.refuse_data("a node with another catalog", path, remedy)
 
     async def record_owner(self, database: Database) -> None:
@@ -85,6 +85,6 @@ class Ownership:
         with contextlib.suppress(StorageFullError), translate_os_errors():
             for path in self._volume_paths:
                 if not (path / "owner").exists():
-                    await asyncio.to_thread(write_file_atomically, path / "owner", f"{self._owner}\n".encode(), 0o640)
+                    await asyncio.to_thread(write_file_atomically, path / "owner", f"{self.owner}\n".encode(), 0o640)
             if database.get_value("owner", str) is None:
-                await database.set_value("owner", self._owner)
+                await database.set_value("owner", self.owner)

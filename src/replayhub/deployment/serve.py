@@ -42,6 +42,7 @@ from replayhub.node.environment import Environment
 from replayhub.site.outbox import read_unsaved_sizes
 from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
+from replayhub.store.damaged_database import DamagedDatabase
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
 from replayhub.store.quarantine import restore_quarantined_files
@@ -140,6 +141,7 @@ class _NodeProcess:
         self._dialer = HubDialer(client, directory.load_token())
         self._data = DataDirectory(directory.data_path, rebuild=rebuild)
         self._ownership = Ownership(directory.data_path, directory.load_identity())
+        self._damaged_database = DamagedDatabase(directory.data_path, self._ownership.owner)
 
     def run(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -193,7 +195,7 @@ class _NodeProcess:
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await self._wait_for_stop_or_deletion(stop_requested)
             except* DatabaseDamagedError as group:
-                path = self._data.quarantine_database()
+                path = self._data.quarantine_database(self._damaged_database, is_hub=self._ownership.is_hub)
                 logger.error("The catalog is damaged (%s). It was moved to %s.", group.exceptions[0], path)
 
     async def _verify_owner(
@@ -218,6 +220,11 @@ class _NodeProcess:
                 return
         logger.error("Files in %s were deleted or replaced. Opening the directory again.", self._data.path)
 
+    def _release_space(self) -> None:
+        """Free space for the catalog after a write has failed on a full disk."""
+        self._data.reserve.release_space()
+        self._damaged_database.release_space()
+
     @contextlib.contextmanager
     def _open_environment(self) -> Iterator[Environment]:
         data = self._data
@@ -228,7 +235,7 @@ class _NodeProcess:
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         migrate_catalog(data.database_path)
-        database = Database(data.database_path, run_in_thread, data.marker.record_commit, data.release_space)
+        database = Database(data.database_path, run_in_thread, data.marker.record_commit, self._release_space)
         with contextlib.closing(database):
             self._ownership.check_database(database)
             restore_quarantined_files(durable_volume, None if self._ownership.is_hub else read_unsaved_sizes(database))
@@ -243,4 +250,5 @@ class _NodeProcess:
                 signer=IssuerSigner(self._directory),
                 get_wall_time=time.time,
                 random=random.SystemRandom(),
+                damaged_database=self._damaged_database,
             )

@@ -1,21 +1,27 @@
 """When a starting hub (R11) and a recovering hub (R12) may answer clients."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 
+from replayhub.hub.salvage import CatalogSalvage
 from replayhub.node.base import Node
 
 STARTUP_TIMEOUT_SECONDS = 2.0
+SALVAGE_INTERVAL_SECONDS = 0.5
 
 
 class Readiness:
     def __init__(self, node: Node, reconcile_files: Callable[[], Awaitable[None]]) -> None:
         self.has_started = False
+        self.salvage = CatalogSalvage(node)
         self._node = node
         self._links = node.links
         self._reconcile_files = reconcile_files
         self._exchange_counts: dict[str, int] = {}
 
     def get_not_ready_reason(self) -> str | None:
+        if self._node.disk.is_recovering and self.salvage.fault:
+            return f"is recovering. {self.salvage.fault.removesuffix('.')}"
         if self._node.disk.is_recovering:
             return (
                 f"is recovering, and has yet to catch up with: {', '.join(self.list_awaited_hubs()) or 'its files'}. "
@@ -45,13 +51,19 @@ class Readiness:
     async def complete_recovery(self) -> None:
         """Wait until this hub needs to recover, and recover."""
         disk, changed = self._node.disk, self._links.changed
+        if not disk.is_recovering:
+            await self.salvage.clear_pending()
         await changed.wait_until(lambda: disk.is_recovering)
         generation = disk.generation
         await self._reconcile_files()
-        while not await self._catch_up_with_members():
-            pass
+        while True:
+            while not await self._catch_up_with_members():
+                pass
+            if await self.salvage.complete_catalog():
+                break
+            await asyncio.sleep(SALVAGE_INTERVAL_SECONDS)
         # R12: each record that this disk ever acknowledged is also on some other member, perhaps as pending there.
-        # Every member has now sent all that it stores.
+        # Every member has now sent all that it stores, and no damaged catalog holds more.
         await self._node.rollback_check.wait_for_reachable_hubs()  # A later answer would begin another recovery.
         await disk.finish_recovery(generation)
 

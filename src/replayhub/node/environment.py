@@ -7,6 +7,7 @@ from typing import Protocol
 
 from replayhub.catalog.database import Database
 from replayhub.concurrency import BlockingRunner
+from replayhub.store.damaged_database import DamagedDatabase
 from replayhub.store.volume import Volume
 from replayhub.transport.messages.sync import HubSignature
 from replayhub.transport.service import Channel
@@ -32,6 +33,7 @@ class Environment:
     signer: HubSigner
     get_wall_time: Callable[[], float]  # For display and for ordering by age. Never for safety (R3).
     random: random.Random
+    damaged_database: DamagedDatabase | None = None  # None if a damaged database is deleted instead of kept.
 
     def create_nonce(self) -> int:
         return self.random.randrange(1, 2**63)

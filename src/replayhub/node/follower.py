@@ -119,7 +119,12 @@ class CatalogFollower:
             await self._catalog.merge_runs(response.runs, values={f"witness/{link.name}": response.hub.disk})
             if response.is_complete and not link.get_sync_after(exchange_number):
                 link.completed_sync = CompletedSync(
-                    exchange_number, response.pending_heads, response.hub.is_ready, response.hub.is_unconfirmed
+                    exchange_number,
+                    response.pending_heads,
+                    response.hub.is_ready,
+                    response.hub.is_unconfirmed,
+                    response.hub.is_recovering,
+                    response.hub.is_salvaging,
                 )
         if response.summary:
             await self._catalog.confirm_pending(response.summary.heads)

@@ -28,6 +28,8 @@ class CompletedSync(NamedTuple):
     pending_heads: Heads
     is_hub_ready: bool
     is_hub_unconfirmed: bool
+    is_hub_recovering: bool
+    is_hub_salvaging: bool
 
 
 class HubLink:

@@ -1,6 +1,5 @@
 """A node's `data/` directory: its lock, its marker, and the files beside the database."""
 
-import contextlib
 import fcntl
 import io
 import os
@@ -8,11 +7,11 @@ import shutil
 from pathlib import Path
 
 from replayhub.errors import ConfigurationError
+from replayhub.store.damaged_database import DamagedDatabase
 from replayhub.store.disk import translate_os_errors
 from replayhub.store.marker import Marker
 from replayhub.store.reserve import ReserveFile
 
-_DATABASE_SUFFIXES = ("-wal", "-shm", "")
 _WATCHED_NAMES = ("catalog.db", "catalog.db-wal", "segments/tmp/", "cache/tmp/")
 
 
@@ -70,18 +69,7 @@ class DataDirectory:
         if self._get_inode("identity") != os.fstat(self._identity.fileno()).st_ino:
             raise ConfigurationError(f"The data directory {self.path} was deleted or replaced. Start the node again.")
 
-    def release_space(self) -> None:
-        """Free space for the catalog after a write has failed on a full disk."""
-        self.reserve.release_space()
-        # Nothing reads damaged.db: the node recovers from the hubs, and another hub has each record in effect (R2).
-        for suffix in _DATABASE_SUFFIXES:
-            with contextlib.suppress(OSError):
-                (self.path / f"damaged.db{suffix}").unlink()
-
-    def quarantine_database(self) -> Path:
+    def quarantine_database(self, damaged_database: DamagedDatabase, *, is_hub: bool) -> Path:
         """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
         self.marker.mark_stale()  # R12, R16: first, so that the node recovers even after a crash between the renames.
-        for suffix in _DATABASE_SUFFIXES:
-            with contextlib.suppress(FileNotFoundError):
-                (self.path / f"catalog.db{suffix}").replace(self.path / f"damaged.db{suffix}")
-        return self.path / "damaged.db"
+        return damaged_database.quarantine_files(self.database_path, self.marker.read_commit_count(), is_hub=is_hub)

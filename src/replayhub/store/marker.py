@@ -58,9 +58,11 @@ class Marker:
         if len(content) < _HEADER.size:
             return True
         _, marked_count = _HEADER.unpack_from(content)
-        recorded_count = int.from_bytes(os.pread(self._identity_descriptor, _NUMBER.size, 0), "little")
         is_copy = content != self._encode_marker(self._path, marked_count)
-        return is_copy or max(marked_count, recorded_count) > commit_count
+        return is_copy or max(marked_count, self.read_commit_count()) > commit_count
+
+    def read_commit_count(self) -> int:
+        return int.from_bytes(os.pread(self._identity_descriptor, _NUMBER.size, 0), "little")
 
     def _is_version_1_stale(self, content: bytes, commit_count: int) -> bool:
         """Apply the rule of the release that wrote the marker. The first commit replaces it."""

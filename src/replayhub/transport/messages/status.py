@@ -142,6 +142,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     supports_change_versions: bool = False  # Earlier releases ignore `version` and `is_provisional` in a request.
     unreported_seconds: dict[str, float] = {}  # For how long each joined site has had no valid report. Operators only.
     unanswered_hubs: list[str] = []  # It lists nothing until these have answered its rollback check (R11).
+    recovery_fault: str | None = None  # Why its recovery cannot end, although every member has answered.
 
     def estimate_seconds_until_full(self) -> float | None:
         """Assume that the hub keeps its share of the output. Return None if its disk will not fill."""

@@ -1,0 +1,84 @@
+"""Reads what is left of a damaged catalog. Page checksums are ignored, and every row is verified by its own."""
+
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple, NoReturn
+
+import apsw
+import msgspec
+
+from replayhub.catalog import rows
+from replayhub.catalog.database import DatabaseDamagedError, Reader
+from replayhub.catalog.integrity import enable_table_checksums, matches_table_checksum
+
+# A damaged row can have columns of any type, and a damaged schema any bytes.
+_READ_ERRORS = (apsw.Error, DatabaseDamagedError, msgspec.DecodeError, TypeError, ValueError)
+
+
+class DamagedStream(NamedTuple):
+    number: int
+    id: int
+    stored_head: int
+    effective_head: int
+
+
+@dataclass(frozen=True)
+class DamagedStreams:
+    streams: list[DamagedStream] = field(default_factory=list)
+    is_complete: bool = False  # Their heads cover every record that the hub has ever acknowledged.
+
+
+class _DiskIdentity(msgspec.Struct):
+    is_recovering: bool = False
+
+
+def _raise_damage(description: str) -> NoReturn:
+    raise DatabaseDamagedError(description)
+
+
+@contextlib.contextmanager
+def _open_unchanged(path: Path) -> Iterator[apsw.Connection]:
+    """Open a database with its write-ahead log. This writes no page, and needs no space for a `-shm` file."""
+    with contextlib.closing(apsw.Connection(str(path), flags=apsw.SQLITE_OPEN_READWRITE)) as connection:
+        connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
+        connection.execute("PRAGMA locking_mode = exclusive; PRAGMA query_only = on").fetchall()
+        connection.pragma("cell_size_check", "on")
+        yield connection
+
+
+def read_streams(path: Path, owner: str, last_commit_count: int | None) -> DamagedStreams:
+    """Return the streams of a catalog of `owner`, or none if they cannot be verified."""
+    with contextlib.suppress(*_READ_ERRORS), _open_unchanged(path) as connection:
+        enable_table_checksums(connection)
+        reader = Reader(connection, _raise_damage)
+        if reader.get_value("owner", str) == owner and matches_table_checksum(connection, "streams", "true"):
+            stream_rows = reader.query("SELECT number, id, stored_head, effective_head FROM streams")
+            # SQLite silently drops a write-ahead log from its first damaged frame on.
+            commit_count = connection.execute("SELECT value FROM node_state WHERE key = 'commit_count'").get
+            is_latest = last_commit_count is not None and commit_count >= last_commit_count
+            disk = reader.get_value("disk", _DiskIdentity)
+            is_complete = is_latest and disk is not None and not disk.is_recovering
+            return DamagedStreams([DamagedStream(*row) for row in stream_rows], is_complete)
+    return DamagedStreams()
+
+
+def read_records(path: Path, stream: DamagedStream, sequences: range) -> rows.Bodies:
+    """Return the intact records and the gaps among `sequences`, by sequence."""
+    offset = rows.create_position(stream.number, 0)
+    with contextlib.suppress(*_READ_ERRORS), _open_unchanged(path) as connection:
+        positions = range(offset + sequences.start, offset + sequences.stop)
+        bodies = _read_readable_bodies(Reader(connection, _raise_damage), positions)
+        return {position - offset: body for position, body in bodies.items()}
+    return {}
+
+
+def _read_readable_bodies(reader: Reader, positions: range) -> rows.Bodies:
+    """Bisect `positions`, because one malformed page fails a whole query."""
+    with contextlib.suppress(*_READ_ERRORS):
+        bodies = rows.read_bodies(reader, positions)
+        return {position: bodies[position] for position in positions if position in bodies}
+    if not (middle := len(positions) // 2):
+        return {}
+    return _read_readable_bodies(reader, positions[:middle]) | _read_readable_bodies(reader, positions[middle:])

@@ -1,0 +1,143 @@
+"""The catalogs of several hubs are damaged at once."""
+
+import contextlib
+import sqlite3
+
+import pytest
+
+from replayhub.catalog.page_checksums import PAGE_BYTES
+from replayhub.client.health import collect_status
+from replayhub.client.network import NetworkClient
+from replayhub.errors import UnavailableError
+from replayhub.store.damaged_database import DamagedDatabase
+from replayhub.transport.messages.admin import LookUpSegments, PruneSegments
+from tests.harness import publish_saved, wait_until
+from tests.network.test_catalog_scrub import damage_database
+
+TASKS = ["heart", "liver", "lungs", "spine"]
+PRUNED_ID = "ab" * 32
+
+
+@pytest.fixture
+def stopped_network(start_network):
+    """Return two stopped hubs that list one segment of each task in one stream, and those IDs by task."""
+    network = start_network(2, 1)
+    agent = network.open_agent("writer")
+    ids = {task: publish_saved(agent, task=task)[0] for task in TASKS}
+    network.hubs[0].channel.call(PruneSegments([PRUNED_ID], "recall"))
+    network.wait_until_settled(list(ids.values()))
+    for node in (*network.sites, *network.hubs):
+        node.stop()
+    return network, ids
+
+
+def damage_record(hub, content):
+    path = hub.data_path / "catalog.db"
+    with contextlib.closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as connection:
+        [(page_number,)] = connection.execute("SELECT rootpage FROM sqlite_schema WHERE name = 'records'")
+    damage_database(path, path.read_bytes().index(content, (page_number - 1) * PAGE_BYTES) + 1)
+
+
+def start_hubs(network):
+    for hub in network.hubs:
+        hub.start()
+
+
+def check_catalogs(network, expected_ids):
+    for hub in network.hubs:
+        hub.wait_until_ready()
+    network.wait_until_listed(sorted(expected_ids))
+    for hub in network.hubs:
+        assert hub.channel.call(LookUpSegments([PRUNED_ID])).pruned_ids == [PRUNED_ID]
+
+
+def check_hubs_wait(network, expected_fault):
+    def list_problems():
+        with contextlib.suppress(UnavailableError):
+            return collect_status(NetworkClient.from_admin_kit(network.admin_kit, 5)).problems
+        return []
+
+    wait_until(lambda: sum("damaged catalog" in problem for problem in list_problems()) == len(network.hubs))
+    wait_until(lambda: any(expected_fault in problem for problem in list_problems()))
+    for hub in network.hubs:
+        with pytest.raises(UnavailableError, match="is recovering"):
+            hub.list_segment_ids()
+
+
+def accept_loss(hub):
+    (hub.data_path / "damaged.pending").rename(hub.data_path / "damaged.accepted")
+
+
+def test_hubs_complete_each_others_catalogs(stopped_network):
+    network, ids = stopped_network
+    damage_record(network.hubs[0], b"\xa5liver")
+    damage_record(network.hubs[1], b"\xa5lungs")
+    start_hubs(network)
+
+    check_catalogs(network, ids.values())
+    assert all((hub.data_path / "damaged.db").exists() for hub in network.hubs)
+    wait_until(lambda: not list(network.directory.glob("*/data/damaged.pending")))
+    network.wait_until_verified()
+
+
+def test_record_that_no_hub_can_read_is_given_up_only_by_the_operator(stopped_network):
+    network, ids = stopped_network
+    for hub in network.hubs:
+        damage_record(hub, b"\xa5liver")
+    start_hubs(network)
+    check_hubs_wait(network, "No hub has supplied")
+    for hub in network.hubs:
+        hub.kill()
+    start_hubs(network)
+    check_hubs_wait(network, "No hub has supplied")
+
+    for hub in network.hubs:
+        accept_loss(hub)
+
+    check_catalogs(network, [ids[task] for task in TASKS if task != "liver"])
+    network.sites[0].start()
+    assert any(hub.get_segment_path(ids["liver"]).exists() for hub in network.hubs)
+
+
+def test_hub_with_an_unreadable_catalog_recovers_from_a_salvaged_one(stopped_network):
+    network, ids = stopped_network
+    network.hubs[0].damage_database()
+    path = network.hubs[1].data_path / "catalog.db"
+    damage_database(path, PAGE_BYTES - 1)  # The checksum of the first page.
+    start_hubs(network)
+
+    check_catalogs(network, ids.values())
+
+
+@pytest.mark.parametrize("is_peer_wiped", [False, True])
+def test_hubs_without_a_readable_catalog_wait_for_the_operator(stopped_network, is_peer_wiped):
+    network, _ = stopped_network
+    network.hubs[0].damage_database()
+    if is_peer_wiped:
+        network.hubs[1].wipe_data()
+    else:
+        network.hubs[1].damage_database()
+    network.hubs[0].start()
+    network.hubs[1].start("--rebuild")
+    check_hubs_wait(network, "cannot tell what its damaged catalog held")
+
+    accept_loss(network.hubs[0])
+
+    for hub in network.hubs:
+        hub.wait_until_ready()
+
+
+def test_full_disk_and_further_damage_keep_a_catalog_that_is_still_needed(tmp_path):
+    damaged, database_path = DamagedDatabase(tmp_path, "hub-1"), tmp_path / "catalog.db"
+    database_path.write_bytes(b"first")
+    damaged.quarantine_files(database_path, 7, is_hub=True)
+    assert damaged.read_commit_count() == 7
+    database_path.write_bytes(b"second")
+    damaged.quarantine_files(database_path, 1, is_hub=True)
+    damaged.release_space()
+    assert (damaged.path.read_bytes(), damaged.read_commit_count()) == (b"first", None)
+
+    damaged.is_redundant = lambda: True
+    damaged.release_space()
+
+    assert [path.name for path in tmp_path.iterdir()] == ["damaged.pending"]
