@@ -8,8 +8,8 @@ import pytest
 from replayhub.catalog.page_checksums import PAGE_BYTES
 from replayhub.client.health import collect_status
 from replayhub.client.network import NetworkClient
+from replayhub.deployment.damaged_database import DamagedDatabase
 from replayhub.errors import UnavailableError
-from replayhub.store.damaged_database import DamagedDatabase
 from replayhub.transport.messages.admin import LookUpSegments, PruneSegments
 from tests.harness import publish_saved, wait_until
 from tests.network.test_catalog_scrub import damage_database

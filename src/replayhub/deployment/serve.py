@@ -27,6 +27,7 @@ from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
 from replayhub.deployment import renewal
 from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, NodeIdentity, SiteConfig
+from replayhub.deployment.damaged_database import DamagedDatabase
 from replayhub.deployment.hub_client import HubDialer, create_hub_client
 from replayhub.deployment.hub_signer import IssuerSigner
 from replayhub.deployment.known_hubs import record_next_change
@@ -42,7 +43,6 @@ from replayhub.node.environment import Environment
 from replayhub.site.outbox import read_unsaved_sizes
 from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
-from replayhub.store.damaged_database import DamagedDatabase
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
 from replayhub.store.quarantine import restore_quarantined_files
@@ -195,7 +195,7 @@ class _NodeProcess:
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await self._wait_for_stop_or_deletion(stop_requested)
             except* DatabaseDamagedError as group:
-                path = self._data.quarantine_database(self._damaged_database, is_hub=self._ownership.is_hub)
+                path = self._quarantine_database()
                 logger.error("The catalog is damaged (%s). It was moved to %s.", group.exceptions[0], path)
 
     async def _verify_owner(
@@ -219,6 +219,14 @@ class _NodeProcess:
                 await asyncio.wait_for(stop_requested.wait(), DELETION_CHECK_INTERVAL_SECONDS)
                 return
         logger.error("Files in %s were deleted or replaced. Opening the directory again.", self._data.path)
+
+    def _quarantine_database(self) -> Path:
+        """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
+        data, is_hub = self._data, self._ownership.is_hub
+        data.marker.mark_stale()  # R12, R16: first, so that the node recovers even after a crash between the renames.
+        return self._damaged_database.quarantine_files(
+            data.database_path, data.marker.read_commit_count(), is_hub=is_hub
+        )
 
     def _release_space(self) -> None:
         """Free space for the catalog after a write has failed on a full disk."""

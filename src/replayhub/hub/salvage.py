@@ -3,17 +3,15 @@
 import functools
 import itertools
 import logging
-from pathlib import Path
 
 import msgspec
 
-from replayhub.catalog import damaged_catalog
 from replayhub.catalog.damaged_catalog import DamagedStream
 from replayhub.catalog.records import ORIGIN_BITS, Kind, Run, create_stream_id, get_kind
 from replayhub.catalog.rows import Bodies
 from replayhub.catalog.vectors import count_missing, covers
 from replayhub.node.base import Node
-from replayhub.store.damaged_database import DamagedDatabase
+from replayhub.node.environment import SalvageSource
 
 logger = logging.getLogger(__name__)
 
@@ -53,13 +51,10 @@ class CatalogSalvage:
             logger.warning("The recovery cannot end yet. %s", self.fault)
         return is_complete
 
-    async def _salvage_records(self, files: DamagedDatabase, *, are_peers_intact: bool) -> bool:
+    async def _salvage_records(self, files: SalvageSource, *, are_peers_intact: bool) -> bool:
         environment, vector = self._node.environment, self._catalog.vector
         is_loss_accepted, damaged = await environment.run_blocking(
-            lambda: (
-                files.is_loss_accepted(),
-                damaged_catalog.read_streams(files.path, files.owner, files.read_commit_count()),
-            )
+            lambda: (files.is_loss_accepted(), files.read_streams())
         )
         # R2: a pending record may be in effect at a peer, so it is needed only if that peer may have lost it.
         heads = {item.id: item.effective_head if are_peers_intact else item.stored_head for item in damaged.streams}
@@ -67,9 +62,9 @@ class CatalogSalvage:
         for kind in Kind:  # R9: adds and gaps follow all prunes.
             streams = [stream for stream in damaged.streams if get_kind(stream.id) == kind]
             for stream in streams:
-                await self._merge_consecutive_records(files.path, stream, heads[stream.id])
+                await self._merge_consecutive_records(files, stream, heads[stream.id])
             if is_loss_accepted and not self._has_republished:
-                await self._republish_records(files.path, kind, streams)
+                await self._republish_records(files, kind, streams)
             elif not is_loss_accepted and not covers(vector.heads, {stream.id: heads[stream.id] for stream in streams}):
                 break
         self.fault = None
@@ -88,26 +83,28 @@ class CatalogSalvage:
         peer_heads = [link.heads or {} for link in self._node.links]
         return all(any(peer.get(stream, 0) >= head for peer in peer_heads) for stream, head in heads.items() if head)
 
-    async def _read_batch(self, path: Path, stream: DamagedStream, first_sequence: int, last_sequence: int) -> Bodies:
+    async def _read_batch(
+        self, files: SalvageSource, stream: DamagedStream, first_sequence: int, last_sequence: int
+    ) -> Bodies:
         sequences = range(first_sequence, last_sequence + 1)[: BATCH_SIZES[Kind(get_kind(stream.id))]]
-        read_records = functools.partial(damaged_catalog.read_records, path, stream, sequences)
+        read_records = functools.partial(files.read_records, stream, sequences)
         return await self._node.environment.run_blocking(read_records)
 
-    async def _merge_consecutive_records(self, path: Path, stream: DamagedStream, last_sequence: int) -> None:
+    async def _merge_consecutive_records(self, files: SalvageSource, stream: DamagedStream, last_sequence: int) -> None:
         """Extend `stream` up to its first unreadable record. Another hub may supply that one."""
         while (first_sequence := self._catalog.vector.heads.get(stream.id, 0) + 1) <= last_sequence:
-            bodies = await self._read_batch(path, stream, first_sequence, last_sequence)
+            bodies = await self._read_batch(files, stream, first_sequence, last_sequence)
             sequences = itertools.takewhile(bodies.__contains__, itertools.count(first_sequence))
             if not (run := Run(stream.id, first_sequence, [bodies[sequence] for sequence in sequences])).bodies:
                 return
             await self._catalog.merge_runs([run])
 
-    async def _republish_records(self, path: Path, kind: Kind, streams: list[DamagedStream]) -> None:
+    async def _republish_records(self, files: SalvageSource, kind: Kind, streams: list[DamagedStream]) -> None:
         """Copy the readable records that follow a lost one to a new stream (R1). A repeated record changes nothing."""
         new_stream = create_stream_id(self._node.environment.random.getrandbits(ORIGIN_BITS), kind)
         for stream in streams:
             head = self._catalog.vector.heads.get(stream.id, 0)
             for first_sequence in range(head + 1, stream.stored_head + 1, BATCH_SIZES[kind]):
-                bodies = await self._read_batch(path, stream, first_sequence, stream.stored_head)
+                bodies = await self._read_batch(files, stream, first_sequence, stream.stored_head)
                 if records := [msgspec.Raw(body) for body in bodies.values() if body]:
                     await self._catalog.append_records(new_stream, records)

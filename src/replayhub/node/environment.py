@@ -5,9 +5,10 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol
 
+from replayhub.catalog.damaged_catalog import DamagedStream, DamagedStreams
 from replayhub.catalog.database import Database
+from replayhub.catalog.rows import Bodies
 from replayhub.concurrency import BlockingRunner
-from replayhub.store.damaged_database import DamagedDatabase
 from replayhub.store.volume import Volume
 from replayhub.transport.messages.sync import HubSignature
 from replayhub.transport.service import Channel
@@ -19,6 +20,23 @@ class HubSigner(Protocol):
 
     def verify_signature(self, signature: HubSignature, message: bytes, url: str) -> bool:
         """Return whether `message` was signed with a key that the network's CA has certified for the host of `url`."""
+
+
+class SalvageSource(Protocol):
+    """The database that this node replaced because it was damaged. All methods block."""
+
+    is_redundant: Callable[[], bool]  # Set by a hub: whether a full disk may delete it during the recovery.
+
+    def is_pending(self) -> bool:
+        """Return whether a recovery has yet to account for its records."""
+
+    def is_loss_accepted(self) -> bool: ...
+
+    def clear_pending(self) -> None: ...
+
+    def read_streams(self) -> DamagedStreams: ...
+
+    def read_records(self, stream: DamagedStream, sequences: range) -> Bodies: ...
 
 
 @dataclass(frozen=True)
@@ -33,7 +51,7 @@ class Environment:
     signer: HubSigner
     get_wall_time: Callable[[], float]  # For display and for ordering by age. Never for safety (R3).
     random: random.Random
-    damaged_database: DamagedDatabase | None = None  # None if a damaged database is deleted instead of kept.
+    damaged_database: SalvageSource | None = None  # None if a damaged database is deleted instead of kept.
 
     def create_nonce(self) -> int:
         return self.random.randrange(1, 2**63)

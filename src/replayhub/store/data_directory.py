@@ -7,7 +7,6 @@ import shutil
 from pathlib import Path
 
 from replayhub.errors import ConfigurationError
-from replayhub.store.damaged_database import DamagedDatabase
 from replayhub.store.disk import translate_os_errors
 from replayhub.store.marker import Marker
 from replayhub.store.reserve import ReserveFile
@@ -68,8 +67,3 @@ class DataDirectory:
     def check_locked(self) -> None:
         if self._get_inode("identity") != os.fstat(self._identity.fileno()).st_ino:
             raise ConfigurationError(f"The data directory {self.path} was deleted or replaced. Start the node again.")
-
-    def quarantine_database(self, damaged_database: DamagedDatabase, *, is_hub: bool) -> Path:
-        """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
-        self.marker.mark_stale()  # R12, R16: first, so that the node recovers even after a crash between the renames.
-        return damaged_database.quarantine_files(self.database_path, self.marker.read_commit_count(), is_hub=is_hub)

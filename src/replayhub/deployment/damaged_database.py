@@ -8,6 +8,9 @@ import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
+from replayhub.catalog import damaged_catalog
+from replayhub.catalog.damaged_catalog import DamagedStream, DamagedStreams
+from replayhub.catalog.rows import Bodies
 from replayhub.store.disk import sync_path, translate_os_errors
 
 _DATABASE_SUFFIXES = ("-wal", "-shm", "")
@@ -15,7 +18,7 @@ _DATABASE_SUFFIXES = ("-wal", "-shm", "")
 
 class DamagedDatabase:
     def __init__(self, directory: Path, owner: str) -> None:
-        self.owner = owner  # Of the node. A database that names another is not salvaged.
+        self._owner = owner  # Of the node. A database that names another is not salvaged.
         self.path = directory / "damaged.db"
         self.is_redundant: Callable[[], bool] = lambda: False  # Whether the other hubs can supply all its records.
         self._directory = directory
@@ -33,6 +36,12 @@ class DamagedDatabase:
         with contextlib.suppress(OSError, ValueError):
             return int(self._pending_path.read_bytes())
         return None
+
+    def read_streams(self) -> DamagedStreams:
+        return damaged_catalog.read_streams(self.path, self._owner, self.read_commit_count())
+
+    def read_records(self, stream: DamagedStream, sequences: range) -> Bodies:
+        return damaged_catalog.read_records(self.path, stream, sequences)
 
     def quarantine_files(self, database_path: Path, commit_count: int, *, is_hub: bool) -> Path:
         """Rename the damaged database at `database_path`, and return its new path."""
