@@ -29,13 +29,10 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
 ## Sites and clients
 
-- A restart between an unchecked open and the recovery clears `_has_opened`, on which the merge of cursors depends.
 - A backup medium that rounds modification times should make a restored site hold discarded files instead of deleting them.
 - Behind a proxy that ignores `Range`, one interruption may end a pull whose download would complete, because repeated
   bytes [are no progress](bugs/ef2-pull-ignores-timeout.md).
-- A site of 0.1.0 should refuse a checkpoint with `//` keys.
 - Under a quota, the cache should never free space for the outbox.
-- `Segment.arrays` can no longer be assigned.
 
 ## Seen, but not confirmed
 
@@ -51,7 +48,6 @@ Most of these were seen once, on an overloaded machine.
 - `outbox list` showed a segment that was held for a [replaced token](bugs/k15-replaced-token-publishes-after-rollback.md)
   as not held and possibly sent, blamed a discard, and advised publishing it again.
 - `audit` dates a prune by one hub's clock, which made it 14 days wrong with skewed clocks.
-- `find_excluded([1])` and `gymnasium.make(..., render_mode=None)` raised a bare `TypeError`.
 - At `91a5c58`, a NUL in `ca_bundle` gave a traceback.
 - In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.
 

@@ -7,3 +7,13 @@
 - **Test:** `tests/safety/test_agent_requests.py::test_rejection_survives_an_immediate_loss_of_the_site_disk`.
 - **Cost:** Each `reject` sends one report to each hub, and waits up to 2 s for it. If no hub answers, it still succeeds,
   because agents must work offline; until the next report, only the site's disk and later checkpoints have the rejection.
+- **Second fix:** the process keeps its latest 1,000 rejected IDs, and presents them whenever it reopens its session. The
+  response to `reject` has the disk's version, so the process also reveals a rollback. Reasons are not restored. See
+  `test_offline_rejection_survives_the_loss_of_the_site_disk` and the tests after it.
+
+## Given up
+
+An offline rejection whose process ends too, without a later checkpoint. Then no copy of it exists. The only alternative
+is to refuse `reject` while no hub answers, which would stop the released manual's learning loop at an offline site.
+Likewise, readers do not know of the rejection until that process next uses its session.
+`tests/known_issues/test_offline_site.py` has the case.

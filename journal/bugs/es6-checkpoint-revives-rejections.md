@@ -7,5 +7,5 @@
   knows of a removal.
 - **Test:**
   `tests/safety/test_reused_agent_names.py::test_checkpoint_does_not_restore_the_rejections_of_a_removed_agent`.
-- **Cost:** 13 bytes in a checkpoint. A rebuilt site knows the removed agent only if its first session is among the
-  name's latest 16.
+- **Cost:** 13 bytes in a checkpoint. [FH4](fh4-successor-checkpoint-loses-rejections.md) changed how a site knows the
+  removed agent.

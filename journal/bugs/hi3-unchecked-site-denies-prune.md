@@ -9,3 +9,12 @@
 - **Failed attempt:** `remove_pruned` waited too, so an offline learner kept segments whose prune the site had stored
   (`test_prunes_are_removed_after_an_offline_restart`). It now removes what the disk records. After a rollback, its first
   call after the recovery removes the rest.
+- **Second fix:** `ReplayDataset` waited before each batch, even of segments that it had loaded. It now asks as
+  `remove_pruned` does (`test_dataset_yields_batches_of_its_sample_after_an_offline_restart`). If a prune and a rollback
+  both fall between two batches, it yields that sample's rows until the recovery.
+
+## Given up
+
+`flush`, and a new sample, at a site that restarted offline. Its disk may be a snapshot that lacks a queued publication or
+a prune, and nothing on it shows that. An answer would be wrong in that case, so they wait. See
+`tests/known_issues/test_offline_site.py`.

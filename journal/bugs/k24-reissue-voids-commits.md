@@ -7,6 +7,7 @@
   A later reissue without it ends that trust, and none restores it.
 - **Test:** `tests/safety/test_site_reissue.py::test_commits_and_rejections_stay_valid_only_if_every_reissue_keeps_cursors`.
 - **Cost:** one optional field in the invitation. Hubs of earlier releases ignore it, and void the report.
+- **Second fix:** a process that keeps running restores its rejections (DC7), as it does its commits.
 
 ## Given up
 

@@ -30,3 +30,10 @@ def test_following_the_reward_terminates_at_the_landmark():
             break
     assert terminated
     assert info["distance"] <= 1
+
+
+@pytest.mark.filterwarnings("ignore:.*render_mode")
+def test_render_mode_must_be_none():
+    assert gymnasium.make(ENVIRONMENT_ID, render_mode=None).render_mode is None
+    with pytest.raises(ValueError, match="render_mode must be None"):
+        gymnasium.make(ENVIRONMENT_ID, render_mode="human")

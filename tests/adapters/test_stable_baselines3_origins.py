@@ -117,3 +117,58 @@ def test_action_is_imported_at_its_bound_and_refused_beyond_it(dtype, scaled_act
     with pytest.raises(InvalidSegmentError, match="'action' has the value"):
         import_transitions(target, columns | {"action": columns["action"] * 1.01})
     assert target.actions[: target.size()].ravel() == pytest.approx([scaled_action])
+
+
+def test_stable_baselines3_buffer_drops_own_rows_of_a_pruned_segment(world):
+    agent, buffer = world.open_agent(), ReplayBuffer(4, spaces.Box(0, 9, (1,)), spaces.Discrete(2), "cpu")
+    buffer.add(np.ones((1, 1)), np.ones((1, 1)), np.zeros(1), np.zeros(1), np.zeros(1), [{}])
+    receipt = agent.publish(export_transitions(buffer, 1), "liver")
+    receipt.wait()
+    world.apply_prune([receipt.segment_id])
+    remove_pruned(buffer, agent)
+    assert buffer.size() == 0
+
+
+def add_own_steps(buffer, values):
+    for value in values:
+        buffer.add(np.array([[value]]), np.array([[value]]), np.array([0]), np.array([0.0]), np.array([False]), [{}])
+
+
+def list_observations(buffer):
+    return buffer.observations[: buffer.size()].ravel().tolist()
+
+
+def test_overlapping_exports_are_tracked_across_a_pickle_and_a_removal(world):
+    agent, buffer, segment_ids = world.open_agent(), create_buffer(), []
+    for values, row_count in (([1, 2], 2), ([3], 2), ([4, 5], 1)):
+        add_own_steps(buffer, values)
+        segment_ids.append(agent.publish(export_transitions(buffer, row_count), "liver").segment_id)
+    buffer = pickle.loads(pickle.dumps(buffer))
+    for segment_id, expected in zip(segment_ids, ([3, 4, 5], [4, 5], [4]), strict=True):
+        agent.reject(segment_id, "invalid")
+        remove_pruned(buffer, agent)
+        assert list_observations(buffer) == expected
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_rows_stay_although_they_equal_the_exported_rows_that_they_replaced(world, is_imported):
+    agent, buffer = world.open_agent(), create_buffer()
+    add_own_steps(buffer, [1] * 10)
+    agent.reject(agent.publish(export_transitions(buffer, 10), "liver").segment_id, "invalid")
+    if is_imported:
+        import_transitions(buffer, create_transitions(1, 4))
+    else:
+        add_own_steps(buffer, [1] * 4)
+    remove_pruned(buffer, agent)
+    assert buffer.size() == 4
+
+
+@pytest.mark.parametrize("row_count", [4, 20_000])  # The larger segment is mapped.
+def test_rows_imported_from_the_arrays_of_a_segment_are_removed(shared_network, unique_name, row_count):
+    agent, buffer = shared_network.open_agent(unique_name), create_buffer()
+    (receipt := agent.publish(create_transitions(1, row_count), unique_name)).wait()
+    import_transitions(buffer, agent.create_reader().get_segment(receipt.segment_id).arrays)
+    add_own_steps(buffer, [2])
+    agent.reject(receipt.segment_id, "invalid")
+    remove_pruned(buffer, agent)
+    assert list_observations(buffer) == [2]

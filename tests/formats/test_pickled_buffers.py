@@ -12,7 +12,7 @@ def sample_values(buffer):
     return set(buffer.sample_rows(200, seed=0).arrays["next"]["value"].tolist())
 
 
-@pytest.mark.parametrize("release", ["9010845", "91a5c58"])
+@pytest.mark.parametrize("release", ["9010845", "91a5c58", "0.2.0"])
 def test_released_buffer_keeps_its_rows_and_their_order(release):
     unpickled, state = pickle.loads(Path(__file__).with_name(f"replay-buffer-{release}.pickle").read_bytes())
     loaded = ReplayBuffer(unpickled.max_bytes)

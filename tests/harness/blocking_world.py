@@ -125,7 +125,7 @@ class _AgentChannel:
     def call(self, *arguments):
         return self.world.run_coroutine(self._create_channel().call(*arguments))
 
-    def put_segment(self, upload, chunks):
+    def put_segment(self, upload, chunks, _timeout_seconds=None):
         self.world.oracle.payloads[upload.id] = b"".join(chunks)
         return self.world.run_coroutine(self._create_channel().put_segment(upload, self.world.read_chunks(upload)))
 

@@ -1,20 +1,9 @@
-"""Processes that continue although they were removed or fenced."""
+"""Processes that continue although they were fenced."""
 
 import pytest
 
 from replayhub import AgentFencedError
-from replayhub.transport.messages.safety import RemoveAgent
-from tests.harness import create_arrays
-from tests.simulation.agent import AGENT_TOKEN
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DC8: reopening a name ends its removal")
-def test_removed_process_does_not_publish_after_its_name_is_reopened(world):
-    agent = world.open_agent()
-    world.call_node(world.site, RemoveAgent(agent.name), AGENT_TOKEN)
-    world.open_agent()
-    with pytest.raises(AgentFencedError):
-        agent.publish(create_arrays(), "liver")
+from tests.safety.test_fenced_agents import commit_after_open_at_clone
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="SI5: an unreported fence is lost with the disk")
@@ -29,3 +18,9 @@ def test_offline_fence_survives_the_loss_of_the_site_disk(world):
     world.site.start()
     with pytest.raises(AgentFencedError):
         next(agent.pull())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CO4: a commit at a clone replaces the cursor")
+def test_commit_at_a_site_outlasts_a_commit_at_its_clone(world):
+    commit_after_open_at_clone(world, should_commit_at_clone=True)
+    assert not list(world.open_agent().pull())

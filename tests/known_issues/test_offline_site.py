@@ -2,7 +2,6 @@
 
 import pytest
 
-from replayhub import UnavailableError
 from tests.harness import create_arrays
 
 
@@ -10,18 +9,6 @@ def restart_site(world):
     world.site.crash()
     world.site.start()
     world.run_coroutine(world.wait_until(lambda: world.site.node))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DC7: reject succeeds although no hub stores it")
-def test_offline_rejection_survives_the_loss_of_the_site_disk(world):
-    agent, (rejected_id, kept_id) = world.open_agent(), world.add_segments(2)
-    world.advance_time(7)
-    world.partition_machines([world.site])
-    agent.reject(rejected_id, "invalid")
-    world.site.replace_disk()
-    world.network.dropped_pairs.clear()
-    world.site.start()
-    assert [segment.id for segment in agent.pull()] == [kept_id]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Restarted site: uploads wait for the rollback check")
@@ -35,15 +22,22 @@ def test_restarted_site_saves_while_two_of_four_hubs_are_down(world):
     assert receipt.status == "saved"
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HI3: each batch waits for the rollback check")
-def test_dataset_yields_batches_of_its_sample_after_an_offline_restart(world):
-    pytest.importorskip("torch")
-    from replayhub.adapters.torch import ReplayDataset
-
-    world.add_segments(1)
-    batches = iter(ReplayDataset(world.open_agent(timeout=10).create_reader(), batch_size=1, batch_count=2))
-    next(batches)
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="HI3: flush waits for the rollback check")
+def test_flush_of_saved_segments_returns_after_an_offline_restart(world):
+    agent = world.open_agent()
+    agent.publish(create_arrays(), "liver").wait()
     world.partition_machines([world.site])
     restart_site(world)
-    tasks, _tensors = next(batches)
-    assert tasks == ["liver"]
+    agent.flush(timeout=10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DC7: only the site and the process had the rejection")
+def test_offline_rejection_survives_the_loss_of_the_site_disk_and_the_process(world):
+    agent, (rejected_id, kept_id) = world.open_agent(), world.add_segments(2)
+    world.advance_time(7)
+    world.partition_machines([world.site])
+    agent.reject(rejected_id, "invalid")
+    world.site.replace_disk()
+    world.network.dropped_pairs.clear()
+    world.site.start()
+    assert [segment.id for segment in world.open_agent().pull()] == [kept_id]

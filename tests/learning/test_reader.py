@@ -89,3 +89,9 @@ def test_a_segment_is_readable_from_its_publication_until_its_prune(start_networ
     network.sites[0].kill()
     network.sites[0].start()
     assert sample_ids(reader, 0) == initial_sample
+
+
+@pytest.mark.parametrize("segment_ids", [[1], 1, None, [["a"]]])
+def test_find_excluded_refuses_ids_that_are_not_strings(world, segment_ids):
+    with pytest.raises(InvalidRequestError, match="segment_ids"):
+        world.open_agent().create_reader().find_excluded(segment_ids)

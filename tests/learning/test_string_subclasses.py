@@ -10,7 +10,8 @@ from tests.harness import create_arrays, publish_saved
 def test_buffer_state_has_only_plain_strings():
     buffer = ReplayBuffer(2000)
     buffer.add_arrays(np.str_("id"), np.str_("liver"), np.str_("site"), create_arrays())
-    assert list(map(type, buffer.state_dict()["segments"][0])) == [str, str, str, bytes]
+    [(*names, chunks)] = buffer.state_dict()["segments"]
+    assert list(map(type, [*names, chunks, *chunks])) == [str, str, str, list, str]
 
 
 def test_calls_accept_numpy_strings(shared_network, unique_name):

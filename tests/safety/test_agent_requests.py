@@ -48,3 +48,36 @@ def test_removed_agent_neither_publishes_nor_continues_its_pull(world):
     with pytest.raises(AgentFencedError, match="was removed"):
         agent.publish(create_arrays(), "liver")
     world.open_agent().publish(create_arrays(), "liver").wait()
+
+
+def test_offline_rejection_survives_the_loss_of_the_site_disk(world):
+    agent, (rejected_id, kept_id) = world.open_agent(), world.add_segments(2)
+    world.advance_time(7)
+    world.partition_machines([world.site])
+    agent.reject(rejected_id, "invalid")
+    world.site.replace_disk()
+    world.network.dropped_pairs.clear()
+    world.site.start()
+    assert [segment.id for segment in agent.pull()] == [kept_id]
+
+
+def test_offline_rejection_survives_a_rollback_that_no_hub_can_reveal(world):
+    agent, (rejected_id, kept_id) = world.open_agent(), world.add_segments(2)
+    world.advance_time(7)
+    world.partition_machines([world.site])
+    world.site.take_backup()
+    agent.reject(rejected_id, "invalid")
+    world.roll_back_site()
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    assert [segment.id for segment in agent.pull()] == [kept_id]
+
+
+def test_running_agent_keeps_its_rejections_after_a_reissue_and_rebuild(world):
+    agent, (rejected_id, kept_id) = world.open_agent(), world.add_segments(2)
+    checkpoint = agent.state_dict()
+    agent.reject(rejected_id, "invalid")
+    world.reissue_site_token()
+    world.rebuild_site()
+    agent.load_state_dict(checkpoint)
+    assert [segment.id for segment in agent.pull()] == [kept_id]

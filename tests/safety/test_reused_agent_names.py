@@ -7,7 +7,7 @@ import pytest
 from replayhub import AgentFencedError
 from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT
 from replayhub.transport.messages.safety import RemoveAgent
-from tests.harness import get_sorted_ids, pull_segments
+from tests.harness import create_arrays, get_sorted_ids, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
 
 
@@ -131,3 +131,88 @@ def test_void_report_applies_a_second_removal_of_a_name(world):
     world.reissue_site_token()
     world.rebuild_site(world.site.backup)
     assert get_sorted_ids(world.open_agent().pull()) == segment_ids
+
+
+def test_checkpoint_of_a_successor_restores_its_rejections_after_a_reissue_and_restore(world):
+    [segment_id] = world.add_segments(1)
+    world.open_agent()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.site.take_backup()
+    world.advance_time(10)
+    agent = world.open_agent()
+    agent.reject(segment_id, "other columns")
+    checkpoint = agent.state_dict()
+    world.reissue_site_token()
+    world.rebuild_site(world.site.backup)
+    agent = world.open_agent()
+    agent.load_state_dict(checkpoint)
+    assert not list(agent.pull())
+
+
+def test_removed_process_does_not_publish_after_its_name_is_reopened(world):
+    agent = world.open_agent()
+    world.call_node(world.site, RemoveAgent(agent.name))
+    world.open_agent()
+    with pytest.raises(AgentFencedError):
+        agent.publish(create_arrays(), "liver")
+
+
+@pytest.mark.parametrize("should_rebuild", [False, True])
+def test_removed_process_stays_removed_after_many_sessions_and_a_second_removal(world, should_rebuild):
+    removed_agent = world.open_agent()
+    for _ in range(2):
+        world.call_node(world.site, RemoveAgent("learner"))
+        for _ in range(MAX_FENCED_SESSION_COUNT + 1):
+            fenced_agent = world.open_agent()
+    successor = world.open_agent()
+    if should_rebuild:
+        world.rebuild_site()
+    with pytest.raises(AgentFencedError, match="was removed"):
+        removed_agent.publish(create_arrays(), "liver")
+    with pytest.raises(AgentFencedError):
+        removed_agent.commit()
+    for agent in (fenced_agent, successor):
+        agent.publish(create_arrays(), "liver")
+    successor.commit()
+
+
+def test_void_report_names_a_removed_agent_that_the_backup_lacks(world):
+    [segment_id] = world.add_segments(1)
+    world.site.take_backup()
+    (agent := world.open_agent()).reject(segment_id, "by mistake")
+    checkpoint = agent.state_dict()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.reissue_site_token()
+    world.rebuild_site(world.site.backup)
+    (successor := world.open_agent()).load_state_dict(checkpoint)
+    assert get_sorted_ids(successor.pull()) == [segment_id]
+
+
+@pytest.mark.parametrize("should_reissue", [False, True])
+def test_unreported_session_of_a_successor_continues_after_a_restore(world, should_reissue):
+    for _ in range(MAX_FENCED_SESSION_COUNT + 5):
+        world.open_agent()
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.open_agent()
+    world.advance_time(MIRROR_SECONDS)
+    world.partition_machines([world.site])
+    successor = world.open_agent()
+    world.site.crash()
+    world.network.dropped_pairs.clear()
+    if should_reissue:
+        world.reissue_site_token()
+    world.rebuild_site(world.site.backup)
+    successor.commit()
+
+
+def test_successor_inherits_nothing_if_the_site_restarts_before_its_rollback_check(world):
+    segment_ids = reject_and_commit(world)
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.roll_back_site(offline_seconds=20)
+    successor = world.open_agent()
+    world.site.crash()
+    world.site.start()
+    world.advance_time(40)
+    assert get_sorted_ids(successor.pull()) == segment_ids

@@ -30,7 +30,9 @@ def test_report_with_every_part_at_its_limit_fits():
     report.revoked_token_hashes = ["f" * 64] * replication.MAX_REVOKED_TOKEN_COUNT
     report.removed_agents = dict(zip(names, names, strict=True))
     short_id = "f" * replication.SHORT_SESSION_ID_LENGTH
-    history = replication.AgentHistory((short_id,) * replication.MAX_FENCED_SESSION_COUNT, short_id, short_id, largest)
+    fenced_ids = (short_id,) * replication.MAX_FENCED_SESSION_COUNT
+    removed = replication.RemovedIds(*[(short_id,) * replication.MAX_REMOVED_ID_COUNT] * 2)
+    history = replication.AgentHistory(fenced_ids, short_id, short_id, largest, short_id, largest, removed)
     report.histories = dict.fromkeys(names, history)
 
     assert len(msgspec.msgpack.encode(report.status)) <= replication.MAX_REPORTED_STATUS_BYTES

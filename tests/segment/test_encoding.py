@@ -1,5 +1,8 @@
 import functools
+import os
 import struct
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -106,3 +109,11 @@ def test_invalid_task_names_are_refused(task):
 def test_oversized_arrays_are_refused_before_they_are_copied(shape):
     with pytest.raises(LimitExceededError):
         encode_segment({"a": np.broadcast_to(0.0, shape)}, "task")
+
+
+def test_large_segment_is_encoded_without_spare_threads():
+    program = "from tests.harness import create_segment; create_segment(5_000_000)"
+    environment = os.environ | {"RUST_MIN_STACK": str(2**60), "PYTHONPATH": os.pathsep.join(sys.path)}  # No stack fits.
+    result = subprocess.run([sys.executable, "-c", program], env=environment, capture_output=True, text=True)
+    assert "PanicException" not in result.stderr
+    result.check_returncode()

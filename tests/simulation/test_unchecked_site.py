@@ -2,6 +2,8 @@
 
 import contextlib
 
+import pytest
+
 from replayhub.errors import AuthenticationError
 from replayhub.transport.tokens import hash_token
 from tests.harness import create_arrays, pull_segments
@@ -108,3 +110,18 @@ def test_rollback_that_no_hub_detects_does_not_fence_the_only_process(world):
     world.network.dropped_pairs.clear()
     world.advance_time(30)
     assert not [segment for segment in agent.pull() if not segment.redelivered]
+
+
+def test_dataset_yields_batches_of_its_sample_after_an_offline_restart(world):
+    pytest.importorskip("torch")
+    from replayhub.adapters.torch import ReplayDataset
+
+    world.add_segments(1)
+    batches = iter(ReplayDataset(world.open_agent(timeout=10).create_reader(), batch_size=1, batch_count=2))
+    next(batches)
+    world.partition_machines([world.site])
+    world.site.crash()
+    world.site.start()
+    world.run_coroutine(world.wait_until(lambda: world.site.node))
+    tasks, _tensors = next(batches)
+    assert tasks == ["liver"]

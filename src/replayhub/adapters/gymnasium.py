@@ -13,7 +13,11 @@ from replayhub.learning.tasks import CROP_SHAPE, MOVES, TASKS, Array, SiteDatase
 class LandmarkEnv(gymnasium.Env[Array, int]):
     """Moves a crop through a volume, one voxel at a time, until it is within one voxel of the landmark."""
 
-    def __init__(self, task: str = TASKS[0], site_index: int = 0, *, held_out: bool = False) -> None:
+    def __init__(
+        self, task: str = TASKS[0], site_index: int = 0, *, held_out: bool = False, render_mode: str | None = None
+    ) -> None:
+        if render_mode is not None:
+            raise InvalidRequestError(f"Rendering is unsupported: render_mode must be None, not {render_mode!r}.")
         if task not in TASKS:
             raise InvalidRequestError(f"task must be one of {TASKS}, not {task!r}.")
         self.observation_space = gymnasium.spaces.Box(0, 255, CROP_SHAPE, np.uint8)

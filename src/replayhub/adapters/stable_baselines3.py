@@ -7,7 +7,7 @@ A segment has the actions that the environment executed. The library stores thos
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial, wraps
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 from blake3 import blake3
@@ -18,19 +18,25 @@ from stable_baselines3.common.buffers import DictReplayBuffer, ReplayBuffer
 
 from replayhub.client.agent import Agent
 from replayhub.client.arguments import validate_count
+from replayhub.client.array_origins import find_source_id, track_publications
 from replayhub.client.interrupts import run_uninterrupted
 from replayhub.client.segments import Segment
 from replayhub.errors import InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
 from replayhub.segment.header import NAME_SEPARATOR
 
-# By index, the segment ID (None for plain arrays) and the digest of each imported step. `add` removes the
+# By index, the segment ID (None if unknown) and the digest of each imported step. `add` removes the
 # steps that it overwrites. A step with another digest was overwritten without `_track_additions`.
 ORIGIN_ATTRIBUTE = "replayhub_step_origins"
+# Likewise for each exported step. It has one set for each export, with the IDs under which that was published.
+EXPORT_ATTRIBUTE = "replayhub_step_exports"
 # In a buffer that an earlier release saved: by index, copies of the last steps of its last import.
 LEGACY_IMPORT_ATTRIBUTE = "replayhub_imported_steps"
 DIGEST_BYTES = 8
 SCALAR_SPACE = spaces.Box(-np.inf, np.inf, ())
+
+T = TypeVar("T")
+_StepRecords = dict[int, tuple[T, bytes]]
 
 
 def _track_additions(add: Callable[..., None]) -> Callable[..., None]:
@@ -41,6 +47,7 @@ def _track_additions(add: Callable[..., None]) -> Callable[..., None]:
         step = buffer.pos
         add(buffer, *arguments, **options)
         getattr(buffer, ORIGIN_ATTRIBUTE, {}).pop(step, None)
+        getattr(buffer, EXPORT_ATTRIBUTE, {}).pop(step, None)
 
     return add_own_step
 
@@ -76,21 +83,28 @@ def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: 
     terminated = is_done & (buffer.timeouts[steps].T == 0)
     is_done[:, -1] = True
     columns |= {"terminated": terminated.ravel(), "truncated": (is_done & ~terminated).ravel()}
+    segment_ids, earlier_exports = track_publications(columns.values()), _find_exports(buffer, steps.tolist())
+    exports, storages = _get_exports(buffer), _list_storages(buffer)
+    for step in steps.tolist():
+        id_sets, digest = earlier_exports.get(step) or ((), _hash_step(storages, step))
+        exports[step] = (*id_sets, segment_ids), digest
     return nest_columns(columns.items())
 
 
 def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]) -> None:
     """Append the rows of `arrays`. If they do not fit the buffer's spaces, raise InvalidSegmentError without effect.
 
-    Pass a `Segment`, so that `remove_pruned` can find its rows. The first rows are repeated up to a multiple of
-    `n_envs`. A full buffer overwrites its oldest rows.
+    Pass a `Segment` or its `arrays`, so that `remove_pruned` can find its rows. The first rows are repeated up to a
+    multiple of `n_envs`. A full buffer overwrites its oldest rows.
     """
     _check_supported(buffer)
     segment_id, source = (arrays.id, arrays.arrays) if isinstance(arrays, Segment) else (None, arrays)
     try:
-        columns = _convert_columns(buffer, dict(flatten_columns(source)))
+        source_columns = dict(flatten_columns(source))
+        columns = _convert_columns(buffer, source_columns)
     except InvalidSegmentError as error:
         raise InvalidSegmentError(f"Cannot import {arrays if segment_id else 'the arrays'}. {error}") from None
+    segment_id = segment_id or find_source_id(source_columns[name] for name in columns)
     row_count = len(columns["reward"])
     step_count = -(-row_count // buffer.n_envs)
     rows = (np.arange(step_count * buffer.n_envs) % row_count).reshape(buffer.n_envs, -1).T[-buffer.buffer_size :]
@@ -100,28 +114,33 @@ def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]
     is_done[-1] = True
     values = [columns[name][rows].reshape(len(rows), *storage.shape[1:]) for name, storage, _ in _list_columns(buffer)]
     origins = {step: (segment_id, _hash_step(values, index)) for index, step in enumerate(steps.tolist())}
+    exports = _get_exports(buffer)
     if buffer.size():
         _truncate_episodes(buffer, [buffer.pos - 1])
     run_uninterrupted(
         *_prepare_writes(buffer, steps, [*values, is_done, is_done & ~terminated]),
         partial(_get_origins(buffer).update, origins),
+        *(partial(exports.pop, step) for step in origins if step in exports),
         partial(setattr, buffer, "full", buffer.full or buffer.pos + len(rows) >= buffer.buffer_size),
         partial(setattr, buffer, "pos", (buffer.pos + len(rows)) % buffer.buffer_size),
     )
 
 
 def remove_pruned(buffer: ReplayBuffer, agent: Agent) -> None:
-    """Remove the rows of each imported `Segment` that is pruned, or that `agent` has rejected."""
+    """Remove the rows of each imported or exported segment that is pruned, or that `agent` has rejected."""
     _check_supported(buffer)
     segment_ids = {segment_id for segment_id, _ in _get_origins(buffer).values() if segment_id}
+    segment_ids.update(key for id_sets, _ in _get_exports(buffer).values() for id_set in id_sets for key in id_set)
     if not (excluded_ids := agent.create_reader().find_excluded(segment_ids, may_be_incomplete=True)):
         return
     steps = (np.arange(buffer.pos - buffer.size(), buffer.pos) % buffer.buffer_size).tolist()  # Oldest first.
-    origins = _find_origins(buffer, steps)
-    # Each of these was written by the import of an excluded segment, and by nothing since.
-    removed_steps = {step for step in steps if step in origins and origins[step][0] in excluded_ids}
+    origins, exports = _find_origins(buffer, steps), _find_exports(buffer, steps)
+    # Each of these was imported from an excluded segment or published in one, and nothing has overwritten it since.
+    removed_steps = {step for step, (segment_id, _) in origins.items() if segment_id in excluded_ids}
+    removed_steps |= {step for step, (id_sets, _) in exports.items() if any(excluded_ids & ids for ids in id_sets)}
     kept_steps = [step for step in steps if step not in removed_steps]
     kept_origins = {index: origins[step] for index, step in enumerate(kept_steps) if step in origins}
+    kept_exports = {index: exports[step] for index, step in enumerate(kept_steps) if step in exports}
     _truncate_episodes(buffer, [step - 1 for step in removed_steps if step != steps[0]])
     values = [storage[kept_steps] for storage in (*_list_storages(buffer), buffer.dones, buffer.timeouts)]
     run_uninterrupted(
@@ -130,6 +149,7 @@ def remove_pruned(buffer: ReplayBuffer, agent: Agent) -> None:
             buffer, slice(len(kept_steps), len(steps)), [0] * len(values)
         ),  # A saved buffer has these too.
         partial(setattr, buffer, ORIGIN_ATTRIBUTE, kept_origins),
+        partial(setattr, buffer, EXPORT_ATTRIBUTE, kept_exports),
         partial(setattr, buffer, "full", len(kept_steps) == buffer.buffer_size),
         partial(setattr, buffer, "pos", len(kept_steps) % buffer.buffer_size),
     )
@@ -161,8 +181,22 @@ def _get_origins(buffer: ReplayBuffer) -> dict[int, tuple[str | None, bytes]]:
 
 def _find_origins(buffer: ReplayBuffer, steps: list[int]) -> dict[int, tuple[str | None, bytes]]:
     """Return the origin of each of `steps` that holds imported rows."""
-    origins, storages = _get_origins(buffer), _list_storages(buffer)
-    return {step: origins[step] for step in steps if step in origins and origins[step][1] == _hash_step(storages, step)}
+    return _select_unchanged(buffer, _get_origins(buffer), steps)
+
+
+def _get_exports(buffer: ReplayBuffer) -> _StepRecords[tuple[set[str], ...]]:
+    exports: _StepRecords[tuple[set[str], ...]] = vars(buffer).setdefault(EXPORT_ATTRIBUTE, {})
+    return exports
+
+
+def _find_exports(buffer: ReplayBuffer, steps: list[int]) -> _StepRecords[tuple[set[str], ...]]:
+    return _select_unchanged(buffer, _get_exports(buffer), steps)
+
+
+def _select_unchanged(buffer: ReplayBuffer, records: _StepRecords[T], steps: list[int]) -> _StepRecords[T]:
+    """Return the `records` of those of `steps` that still have the recorded digest."""
+    storages = _list_storages(buffer)
+    return {step: records[step] for step in steps if step in records and records[step][1] == _hash_step(storages, step)}
 
 
 def _hash_step(columns: Iterable[NDArray[Any]], step: int) -> bytes:

@@ -141,8 +141,8 @@ class Agent:
         """Never deliver this segment to this agent or sample it for its readers again, even after a crash or a load."""
         segment_id, reason = validate_segment_id(segment_id), normalize_reason(str(reason))
         with self._channel.hold_session():
-            self._channel.call(lambda: RejectSegment(self.name, self._session.id, segment_id, reason))
-            self._session.unyielded.pop(segment_id, None)
+            result = self._channel.call(lambda: RejectSegment(self.name, self._session.id, segment_id, reason))
+            self._session.mark_rejected(segment_id, result)
 
     def state_dict(self) -> dict[str, Any]:
         """Return a small, JSON-safe cursor that covers everything committed or yielded."""

@@ -17,6 +17,14 @@ def normalize_tasks(tasks: str | Iterable[str] | None) -> list[str] | None:
     return sorted({validate_name(task, "task") for task in ([tasks] if isinstance(tasks, str) else tasks)})
 
 
+def normalize_segment_ids(segment_ids: str | Iterable[str]) -> set[str]:
+    is_collection = isinstance(segment_ids, Iterable) and not isinstance(segment_ids, str)
+    values = list(segment_ids) if is_collection else [segment_ids]
+    if not all(isinstance(value, str) for value in values):  # They would silently match nothing.
+        raise InvalidRequestError("segment_ids must hold strings. Pass each segment's id.")
+    return set(cast("list[str]", values))
+
+
 def normalize_balance(balance: str | Iterable[str]) -> tuple[BalanceField, ...]:
     fields = tuple(balance) if isinstance(balance, Iterable) and not isinstance(balance, str) else (balance,)
     if any(name not in DEFAULT_BALANCE or fields.count(name) > 1 for name in fields):

@@ -5,7 +5,13 @@ import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
-from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, normalize_tasks, validate_count
+from replayhub.client.arguments import (
+    DEFAULT_BALANCE,
+    normalize_balance,
+    normalize_segment_ids,
+    normalize_tasks,
+    validate_count,
+)
 from replayhub.client.connection import Deadline, NodeConnection
 from replayhub.client.segments import Segment, read_segment
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError
@@ -53,8 +59,9 @@ class Reader:
 
         With `may_be_incomplete`, a site that restarted offline returns those that its disk records, instead of waiting.
         """
+        segment_ids = normalize_segment_ids(segment_ids)
         # A buffer may also hold rows under a key of the learner's own, which no prune can name.
-        remaining_ids = filter(is_segment_id, {segment_ids} if isinstance(segment_ids, str) else set(segment_ids))
+        remaining_ids = filter(is_segment_id, segment_ids)
         excluded_ids: set[str] = set()
         while batch := list(itertools.islice(remaining_ids, LOOKUP_BATCH_SIZE)):
             excluded_ids.update(self._connection.call(FindExcluded(batch, self._agent_name, may_be_incomplete)))

@@ -5,7 +5,8 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
 
-from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection
+from replayhub.client.array_origins import record_publication
+from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, clamp_socket_timeout
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import GetReceipts, PublicationStatus
@@ -133,8 +134,15 @@ def publish_segment(
 ) -> Receipt:
     """Put a segment in the site's outbox. This needs no session, so it fences no process of `agent_name`."""
     segment = encode_segment(arrays, task)
+    record_publication(arrays, segment.id)
+    deadline = Deadline(connection.timeout_seconds)
     upload = Upload(segment.id, segment.size, agent_name, session=session_id)
     with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
-        result = connection.retry(lambda: connection.channel.put_segment(upload, segment.buffers))
+        result = connection.retry(
+            lambda: connection.channel.put_segment(
+                upload, segment.buffers, clamp_socket_timeout(deadline.remaining_seconds)
+            ),
+            deadline,
+        )
         return Receipt(connection, segment.id, result.receipt_id)
     return Receipt(connection, segment.id)

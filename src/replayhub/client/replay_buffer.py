@@ -1,5 +1,6 @@
 """A replay buffer with a byte budget, in which busy tasks and sites cannot displace the others."""
 
+import base64
 import math
 import threading
 from collections import Counter
@@ -12,7 +13,7 @@ import safetensors.numpy
 from numpy.typing import NDArray
 
 from replayhub.client.agent import Agent
-from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, validate_count
+from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, normalize_segment_ids, validate_count
 from replayhub.client.row_queue import Entry, RowQueue, SequenceStarts
 from replayhub.client.segments import Segment
 from replayhub.errors import InvalidCheckpointError, InvalidRequestError, InvalidSegmentError
@@ -22,6 +23,8 @@ Array = NDArray[Any]
 Seed = int | np.random.Generator | None
 StratumKey = tuple[str, str]  # The values of the balanced fields, padded with empty strings.
 
+STATE_CHUNK_BYTES = 256 * 1024
+
 
 class ReplaySample(NamedTuple):
     tasks: Array  # The task of each row or sequence.
@@ -29,8 +32,9 @@ class ReplaySample(NamedTuple):
 
 
 class _State(msgspec.Struct):
-    version: Literal[1]
-    segments: list[tuple[str, str, str, bytes]]  # ID, task, site, and the retained rows as safetensors.
+    version: Literal[1, 2]
+    # ID, task, site, and the retained rows as safetensors. Version 2 has chunks in base64, which msgspec decodes.
+    segments: list[tuple[str, str, str, bytes | list[bytes]]]
     times: dict[str, float] = {}  # By ID.
 
 
@@ -137,9 +141,7 @@ class ReplayBuffer:
                 raise
 
     def remove_segments(self, segment_ids: str | Iterable[str]) -> None:
-        removed_ids = {segment_ids} if isinstance(segment_ids, str) else set(segment_ids)
-        if not all(isinstance(segment_id, str) for segment_id in removed_ids):  # They would silently match nothing.
-            raise InvalidRequestError("segment_ids must hold strings. Pass each segment's id.")
+        removed_ids = normalize_segment_ids(segment_ids)
         with self._lock:
             for stratum in self._strata.values():
                 stratum.remove_segments(removed_ids)
@@ -172,18 +174,25 @@ class ReplayBuffer:
         """Return a copy of the contents, in built-in types."""
         with self._lock:
             segments = [
-                (entry.segment_id, entry.task, entry.site, safetensors.numpy.save(dict(self._unpack_rows(entry.rows))))
+                (entry.segment_id, entry.task, entry.site, self._encode_rows(entry.rows))
                 for entry in self._list_entries()
             ]
             times = {entry.segment_id: entry.time for entry in self._list_entries()}
-        return msgspec.structs.asdict(_State(1, segments, times))
+        return {"version": 2, "segments": segments, "times": times}
+
+    def _encode_rows(self, rows: NDArray[np.uint8]) -> list[str]:
+        """Pickle protocol 2, as in `torch.save`, keeps copies of all `bytes`, and copies one `str` at a time."""
+        data = safetensors.numpy.save(dict(self._unpack_rows(rows)))
+        offsets = range(0, len(data), STATE_CHUNK_BYTES)
+        return [base64.b64encode(data[offset : offset + STATE_CHUNK_BYTES]).decode() for offset in offsets]
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Replace the contents. This buffer's `max_bytes` and `balance` apply."""
         loaded = ReplayBuffer(self.max_bytes, self.balance)
         try:
             parsed_state = msgspec.convert(state, _State)
-            for segment_id, task, site, data in parsed_state.segments:
+            for segment_id, task, site, chunks in parsed_state.segments:
+                data = chunks if isinstance(chunks, bytes) else b"".join(chunks)
                 arrays = nest_columns(safetensors.numpy.load(data).items())
                 loaded._add_entry(segment_id, task, site, arrays, parsed_state.times.get(segment_id, 0.0))
         except (msgspec.ValidationError, safetensors.SafetensorError) as error:

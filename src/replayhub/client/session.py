@@ -12,11 +12,14 @@ from replayhub.transport.messages.agent import (
     Delivery,
     OpenAgent,
     OpenedCheckpoint,
+    OpenNumber,
     Pull,
     PullBatch,
+    RejectResult,
     Start,
 )
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
+from replayhub.transport.messages.status import MAX_REJECTION_COUNT
 from replayhub.transport.messages.sync import DiskVersion
 
 ProgressRequest = TypeVar("ProgressRequest", Commit, CreateCheckpoint)
@@ -36,6 +39,8 @@ class ClientSession:
         self.timed_out_ids: set[str] = set()  # The deliveries that were unreadable when a pull last timed out.
         self.witnessed_disk: DiskVersion | None = None
         self.pull_number = 0
+        self._rejected_ids: dict[str, None] = {}  # The latest, in case the site loses them before a hub has them.
+        self._open_number: OpenNumber | None = None
         self._batch_number = 1
         self._create_id = create_id
 
@@ -50,10 +55,12 @@ class ClientSession:
             previous_session=self.id,
             yielded_ids=[segment_id for segment_id in yielded_ids if segment_id not in self.unyielded],
             yielded=yielded,
+            rejected_ids=list(self._rejected_ids),
+            previous_number=self._open_number,
         )
 
     def complete_open(self, request: OpenAgent, committed: OpenedCheckpoint) -> None:
-        self.witnessed_disk = committed.disk
+        self.witnessed_disk, self._open_number = committed.disk, committed.number
         self.unyielded.clear()
         self.uncommitted_ids = deque(request.yielded_ids, maxlen=MAX_BATCH_ID_COUNT)
         self.yielded, self.uncovered_count = request.yielded, len(request.yielded_ids)
@@ -86,6 +93,13 @@ class ClientSession:
         del self.unyielded[segment_id]
         self.uncommitted_ids.append(segment_id)
         self.uncovered_count += 1
+
+    def mark_rejected(self, segment_id: str, result: RejectResult) -> None:
+        self.unyielded.pop(segment_id, None)
+        self.witnessed_disk = result.disk or self.witnessed_disk
+        self._rejected_ids[segment_id] = None
+        if len(self._rejected_ids) > MAX_REJECTION_COUNT:
+            del self._rejected_ids[next(iter(self._rejected_ids))]
 
     def describe_progress(self, request_type: type[ProgressRequest]) -> ProgressRequest:
         return request_type(self.agent_name, self.id, self._batch_number, list(self.unyielded))

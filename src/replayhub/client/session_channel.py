@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from replayhub.client.connection import NodeConnection, clamp_socket_timeout
 from replayhub.client.session import ClientSession
-from replayhub.errors import InvalidRequestError, NotFoundError
+from replayhub.errors import AgentFencedError, InvalidRequestError, NotFoundError
 from replayhub.transport.messages.agent import (
     Commit,
     CreateCheckpoint,
@@ -26,6 +26,7 @@ class SessionChannel:
         self._lock = threading.RLock()
         self._auto_commit = auto_commit
         self._process_id = os.getpid()
+        self._fence_message: str | None = None  # R17: a site that loses its disk may forget the fence.
 
     def check_usable(self) -> None:
         if self.is_closed:
@@ -40,11 +41,16 @@ class SessionChannel:
 
     def open_session(self) -> None:
         self.check_usable()
+        if self._fence_message is not None:
+            raise AgentFencedError(self._fence_message)
         if request := self.session.pending_open:
             try:
                 self.session.complete_open(request, self.connection.retry(lambda: self._send_open(request)))
             except InvalidRequestError:
                 self.session.pending_open = None  # The site refused it, so the previous session still applies.
+                raise
+            except AgentFencedError as error:
+                self._fence_message = str(error)
                 raise
 
     def _send_open(self, request: OpenAgent) -> OpenedCheckpoint:
@@ -66,7 +72,11 @@ class SessionChannel:
 
     def _send_request(self, request: SessionRequest[R]) -> R:
         request.witnessed_disk = self.session.witnessed_disk
-        return self.connection.call(request)
+        try:
+            return self.connection.call(request)
+        except AgentFencedError as error:
+            self._fence_message = str(error)
+            raise
 
     def commit(self) -> None:
         with self.hold_session():

@@ -142,7 +142,9 @@ class SiteReports:
         void = SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes, known_agent_names=names)
         # A forged removal or `creation_id` only makes a restored site deliver again. It fences no session.
         histories = {
-            name: AgentHistory(creation_id=item.creation_id, revision=item.revision)
+            name: AgentHistory(
+                creation_id=item.creation_id, revision=item.revision, removed=replace(item.removed, session_ids=())
+            )
             for name, item in report.histories.items()
         }
         void.void_cursors = report.committed_cursors  # A separate field, which no release adopts as commits.

@@ -54,7 +54,12 @@ def encode_segment(arrays: Mapping[Any, Any], task: str) -> EncodedSegment:
 
 def compute_segment_id(buffers: list[memoryview]) -> str:
     is_large = sum(buffer.nbytes for buffer in buffers) >= MIN_PARALLEL_HASH_BYTES
-    hasher = blake3(max_threads=HASH_THREAD_COUNT if is_large else 1)
+    try:
+        hasher = blake3(max_threads=HASH_THREAD_COUNT if is_large else 1)
+    except BaseException as error:
+        if type(error).__name__ != "PanicException":  # PyO3 does not export the class.
+            raise
+        hasher = blake3()  # The process cannot start the pool's threads.
     for buffer in buffers:
         hasher.update(buffer)
     return hasher.hexdigest()

@@ -7,6 +7,7 @@ from dataclasses import replace
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.catalog.view import CatalogView
+from replayhub.concurrency import gather_all
 from replayhub.errors import InvalidCheckpointError
 from replayhub.site.cursors import Cursor, CursorStore, merge_session_ids, shorten_session_id
 from replayhub.site.rejections import merge_rejections
@@ -88,18 +89,30 @@ class CursorMerger:
             return cursor
         rejections = {key: reason for key, reason in cursor.rejections.items() if key not in initial.rejections}
         # `handed` stays, so what comes again is marked as redelivered. A running process presents its own checkpoint.
-        return replace(cursor, committed=DotSet(), delivered=DotSet(), rejections=rejections, creation_id=creation_id)
+        return replace(
+            cursor, committed=DotSet(), delivered=DotSet(), rejections=rejections, creation_id=creation_id, open_count=0
+        )
 
     async def restore_names(self, reports: list[SiteReport]) -> None:
         await self._cursors.add_known_names({name for report in reports for name in report.known_agent_names})
+        removals = dict.fromkeys((name, item.removed) for report in reports for name, item in report.histories.items())
+        await gather_all(*(self._cursors.add_removed_ids(name, removed) for name, removed in reversed(removals)))
 
-    def _has_opened(self, cursor: Cursor) -> bool:
-        """Return whether this process has opened the session of `cursor`."""
-        initial = self._initial_cursors.get(cursor.agent, Cursor(cursor.agent))
-        return cursor.session is not None and shorten_session_id(cursor.session.id) != initial.owner_id
+    def _has_opened(self, cursor: Cursor, report: SiteReport) -> bool:
+        """Return whether the session of `cursor` was opened after this disk was rolled back or copied."""
+        if (session := cursor.session) is None:
+            return False
+        if cursor.owner_id != self._initial_cursors.get(cursor.agent, Cursor(cursor.agent)).owner_id:
+            return True  # This process opened it.
+        # An earlier process may have, before its rollback check. If the snapshot had this session instead, a report
+        # that still lists an older one would list it too.
+        history = report.histories.get(cursor.agent, AgentHistory())
+        reported_ids = {history.owner_id, *history.fenced_ids}
+        is_unreported = cursor.owner_id not in reported_ids and not reported_ids.isdisjoint(cursor.fenced_session_ids)
+        return is_unreported and (session.is_provisional or session.continued_id is not None)
 
     def _is_owner_later(self, cursor: Cursor, report: SiteReport) -> bool:
-        return self._has_opened(cursor) and not _continues_fenced_session(cursor, report)
+        return self._has_opened(cursor, report) and not _continues_fenced_session(cursor, report)
 
     def _describes_predecessor(self, report: SiteReport, cursor: Cursor) -> bool:
         """Return whether this site has removed the agent that `report` lists under the name of `cursor`."""
@@ -118,9 +131,15 @@ class CursorMerger:
         if history:
             if history.creation_id != cursor.creation_id:  # The disk's agent was removed, and its name reused.
                 removed_ids = self._initial_cursors.get(name, Cursor(name)).rejections
+                if _continues_fenced_session(cursor, report):  # The removed process has presented its own.
+                    removed_ids = rejections
                 rejections = {key: reason for key, reason in rejections.items() if key not in removed_ids}
-            elif history.owner_id in cursor.list_session_ids() and history.revision < cursor.revision:
-                committed = cursor.committed  # A clone of this site has reported an earlier state of this cursor.
+                cursor = replace(cursor, open_count=0)
+            if _has_later_commit(cursor, history):
+                committed = cursor.committed
+            else:
+                cursor = replace(cursor, committer_id=history.committer_id)
+            cursor = replace(cursor, open_count=max(cursor.open_count, history.open_count))
             cursor = replace(cursor, creation_id=history.creation_id, revision=max(cursor.revision, history.revision))
         return replace(
             cursor,
@@ -137,11 +156,17 @@ class CursorMerger:
         owner_ids = [history.owner_id, cursor.owner_id]
         if _continues_fenced_session(cursor, report):
             replaced_ids.append(cursor.owner_id)
-        elif self._has_opened(cursor) and cursor.owner_id not in {history.owner_id, *history.fenced_ids}:
+        elif self._has_opened(cursor, report) and cursor.owner_id not in {history.owner_id, *history.fenced_ids}:
             replaced_ids.append(history.owner_id)
         replaced_ids += itertools.chain(*itertools.zip_longest(history.fenced_ids, cursor.fenced_session_ids))
         owner_id = next((key for key in owner_ids if key and key not in replaced_ids), None)
         return replace(cursor, owner_id=owner_id, fenced_session_ids=merge_session_ids(replaced_ids))
+
+
+def _has_later_commit(cursor: Cursor, history: AgentHistory) -> bool:
+    """Return whether `history` is from a clone of this site, at which no session has changed or loaded the cursor."""
+    is_known = not {history.owner_id, history.committer_id}.isdisjoint(cursor.list_session_ids())
+    return is_known and history.creation_id == cursor.creation_id and history.revision < cursor.revision
 
 
 def _continues_fenced_session(cursor: Cursor, report: SiteReport) -> bool:

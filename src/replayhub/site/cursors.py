@@ -10,7 +10,7 @@ from replayhub.catalog.database import Database, Transaction
 from replayhub.catalog.dot_sets import DotSet
 from replayhub.concurrency import KeyedLock
 from replayhub.errors import AgentFencedError
-from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT, SHORT_SESSION_ID_LENGTH
+from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT, SHORT_SESSION_ID_LENGTH, RemovedIds
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS cursors (
@@ -21,6 +21,8 @@ CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB N
 CURSORS_FORMAT_VERSION = 3  # Version 2 has only the first four fields of `_Details`.
 WILDCARD_PREFIX = "*"  # Of an element of `fenced_session_ids` that is no session ID. A valid name cannot contain it.
 KNOWN_NAMES_KEY = "known_agent_names"
+REMOVED_IDS_KEY_PREFIX = "removed_ids/"  # The agent name follows it.
+MAX_STORED_REMOVED_ID_COUNT = 1000  # Of each kind, for one agent name.
 
 
 def shorten_session_id(session_id: str) -> str:
@@ -58,9 +60,12 @@ class Cursor:
     owner_id: str | None = None  # The short ID of the latest session. Unlike `session`, it outlasts a recovery.
     creation_id: str | None = None  # That of the first session. It differs between agents that reuse one name.
     revision: int = 0  # Counts the changes of `committed`.
+    committer_id: str | None = None  # The short ID of the latest session that changed or loaded `committed`.
+    open_count: int = 0  # Counts the sessions of the agent `creation_id`.
 
-    def with_committed(self, committed: DotSet) -> "Cursor":
-        return replace(self, committed=committed, revision=self.revision + (committed != self.committed))
+    def with_committed(self, committed: DotSet, session_id: str) -> "Cursor":
+        revision = self.revision + (committed != self.committed)
+        return replace(self, committed=committed, revision=revision, committer_id=shorten_session_id(session_id))
 
     def has_fenced(self, session_id: str) -> bool:
         return shorten_session_id(session_id) in self.fenced_session_ids
@@ -86,6 +91,8 @@ class _Details(msgspec.Struct, array_like=True):
     owner_id: str | None = None
     creation_id: str | None = None
     revision: int = 0
+    committer_id: str | None = None
+    open_count: int = 0
 
     def __post_init__(self) -> None:
         self.fenced_session_ids = tuple(map(shorten_session_id, self.fenced_session_ids))
@@ -121,22 +128,32 @@ class CursorStore:
             cursor = replace(cursor, handed=cursor.handed | DotSet.deserialize(handed), fenced_session_ids=fenced_ids)
         return cursor
 
-    def has_removal(self, agent_name: str) -> bool:
-        """Return whether an agent of this name was removed. The name may be in use again."""
-        return bool(self._database.query("SELECT 1 FROM removed_agents WHERE agent = ?", agent_name))
-
     def read_removed_session_ids(self, agent_name: str) -> set[str]:
         """Return the known session IDs of the removed agents of this name. The name may be in use again."""
         rows = self._database.query("SELECT fenced FROM removed_agents WHERE agent = ?", agent_name)
         return {session_id for (fenced,) in rows for session_id in _decode_fenced_ids(fenced)}
 
     def is_removed(self, agent_name: str) -> bool:
-        return agent_name not in self.by_agent and self.has_removal(agent_name)
+        sql = "SELECT 1 FROM removed_agents WHERE agent = ?"
+        return agent_name not in self.by_agent and bool(self._database.query(sql, agent_name))
 
     def check_not_removed(self, agent_name: str, session_id: str | None) -> None:
-        """Raise AgentFencedError if the name is removed, and `session_id` is known to precede that removal."""
-        if session_id and self.is_removed(agent_name) and self.get_or_create(agent_name).has_fenced(session_id):
+        """Raise AgentFencedError if `session_id` is known to precede a removal, even if the name is in use again."""
+        if session_id is None:
+            return
+        short_id, cursor = shorten_session_id(session_id), self.by_agent.get(agent_name)
+        if cursor and cursor.owner_id == short_id:
+            return
+        if short_id in {*self.read_removed_session_ids(agent_name), *self.read_removed_ids(agent_name).session_ids}:
             raise AgentFencedError(f"Agent {agent_name} was removed from its site.")
+
+    def read_removed_ids(self, agent_name: str) -> RemovedIds:
+        """Unlike a row of `removed_agents`, the result covers earlier removals, and those that a report names."""
+        return self._database.get_value(REMOVED_IDS_KEY_PREFIX + agent_name, RemovedIds) or RemovedIds()
+
+    async def add_removed_ids(self, agent_name: str, removed: RemovedIds) -> None:
+        if removed != RemovedIds():
+            await self._database.write(lambda transaction: _add_removed_ids(transaction, agent_name, removed))
 
     def has_lost_cursor(self, agent_name: str) -> bool:
         """Return whether a name without a cursor was in use before a recovery, and has not been removed."""
@@ -164,6 +181,9 @@ class CursorStore:
             row = cursor.agent, cursor.handed.serialize(), msgspec.msgpack.encode(cursor.fenced_session_ids)
             transaction.execute("INSERT OR REPLACE INTO removed_agents VALUES (?, ?, ?)", *row)
             transaction.execute("DELETE FROM cursors WHERE agent = ?", cursor.agent)
+            creation_ids = (cursor.creation_id or "",) if cursor.agent in self.by_agent else ()
+            removed = RemovedIds(merge_session_ids(cursor.fenced_session_ids), creation_ids)
+            _add_removed_ids(transaction, cursor.agent, removed)
             transaction.on_commit(lambda: self.by_agent.pop(cursor.agent, None))
 
         await self._database.write(remove_cursor)
@@ -184,6 +204,15 @@ class CursorStore:
             transaction.on_commit(lambda: self.by_agent.update(by_agent))
 
         await self._database.write(write_cursors)
+
+
+def _add_removed_ids(transaction: Transaction, agent_name: str, removed: RemovedIds) -> None:
+    """The last session of each removed agent precedes all others, because a report has space for only a few."""
+    key = REMOVED_IDS_KEY_PREFIX + agent_name
+    stored = transaction.get_value(key, RemovedIds) or RemovedIds()
+    session_ids = *removed.session_ids[:1], *stored.session_ids, *removed.session_ids
+    merged = [tuple(dict.fromkeys(ids)) for ids in (session_ids, removed.creation_ids + stored.creation_ids)]
+    transaction.set_value(key, RemovedIds(*(ids[:MAX_STORED_REMOVED_ID_COUNT] for ids in merged)))
 
 
 def _encode_cursor(cursor: Cursor) -> tuple[str | bytes, ...]:

@@ -22,5 +22,9 @@ def drop_pruned_rejections(catalog: CatalogView, rejections: dict[str, str]) -> 
 def merge_rejections(catalog: CatalogView, rejections: dict[str, str], positions: BitMap64) -> dict[str, str]:
     """Return the reasons by segment ID of `rejections` and of the segments at `positions`, except pruned ones."""
     adds = catalog.read_adds(list(itertools.islice(positions, MAX_MERGED_COUNT))).values()
-    added = {add.id: LOST_REASON for add in adds if add.id not in rejections}
+    return merge_rejected_ids(catalog, rejections, [add.id for add in adds])
+
+
+def merge_rejected_ids(catalog: CatalogView, rejections: dict[str, str], segment_ids: list[str]) -> dict[str, str]:
+    added = {segment_id: LOST_REASON for segment_id in segment_ids if segment_id not in rejections}
     return dict(list(drop_pruned_rejections(catalog, added | rejections).items())[-MAX_MERGED_COUNT:])

@@ -9,10 +9,10 @@ import msgspec
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set
 from replayhub.catalog.view import CatalogView
-from replayhub.site.cursors import Cursor, merge_session_ids
+from replayhub.site.cursors import Cursor, CursorStore, merge_session_ids
 from replayhub.site.rejections import find_rejected_positions
 from replayhub.site.repeats import REPEATED_KEY, RepeatedPublications
-from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, AgentHistory
+from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, MAX_REMOVED_ID_COUNT, AgentHistory, RemovedIds
 from replayhub.transport.messages.status import MAX_AGENT_COUNT
 
 EMPTY_PORTABLE_SET = zlib.compress(msgspec.msgpack.encode([1, [], [], {}]))  # It names no stream.
@@ -72,13 +72,21 @@ class CursorExporter:
         return _Export(cursor, repeated, export_dot_set(self._catalog, cursor.committed), rejected)
 
 
-def export_histories(cursors: list[Cursor], removals: dict[str, tuple[str, ...]]) -> dict[str, AgentHistory]:
-    """Return the histories of all `cursors`, and of as many of the latest `removals` as the report can hold."""
-    histories = {
-        item.agent: AgentHistory(
-            merge_session_ids(item.fenced_session_ids), item.owner_id, item.creation_id, item.revision
+def export_histories(store: CursorStore, removals: dict[str, tuple[str, ...]]) -> dict[str, AgentHistory]:
+    """Return the histories of all cursors, and of as many of the latest `removals` as the report can hold."""
+
+    def export_history(cursor: Cursor) -> AgentHistory:
+        removed = store.read_removed_ids(cursor.agent)
+        return AgentHistory(
+            merge_session_ids(cursor.fenced_session_ids),
+            cursor.owner_id,
+            cursor.creation_id,
+            cursor.revision,
+            cursor.committer_id,
+            cursor.open_count,
+            RemovedIds(removed.session_ids[:MAX_REMOVED_ID_COUNT], removed.creation_ids[:MAX_REMOVED_ID_COUNT]),
         )
-        for item in cursors
-    }
-    removed_names = list(removals)[: max(0, MAX_AGENT_COUNT - len(histories))]
-    return {name: AgentHistory(removals[name]) for name in removed_names} | histories
+
+    removed_names = list(removals)[: max(0, MAX_AGENT_COUNT - len(store.by_agent))]
+    cursors = [*(Cursor(name, fenced_session_ids=removals[name]) for name in removed_names), *store.by_agent.values()]
+    return {cursor.agent: export_history(cursor) for cursor in cursors}

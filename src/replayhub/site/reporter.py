@@ -136,6 +136,7 @@ class Reporter:
             version = node.disk.recovery_count, node.disk.get_version()
             withdrawals = node.database.get_value(DISCARDS_KEY, list[Discard]) or [], self._tokens.revoked_hashes
             removals = self._cursors.read_removals(MAX_AGENT_COUNT)
+            histories = export_histories(self._cursors, removals)
             committed, rejected, self._omitted_names = await self._exporter.export_cursors(cursors)
         return SiteReport(
             status,
@@ -146,5 +147,5 @@ class Reporter:
             node.environment.get_wall_time(),
             removed_agents={name: next(iter(ids), None) for name, ids in removals.items()},
             abandoned_adds=self._abandoned.adds,
-            histories=export_histories(cursors, removals),
+            histories=histories,
         )

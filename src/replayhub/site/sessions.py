@@ -24,7 +24,12 @@ from replayhub.errors import (
 from replayhub.node.base import Node
 from replayhub.site.cursors import WILDCARD_PREFIX, Cursor, CursorStore, Session, shorten_session_id
 from replayhub.site.mirror import CatalogMirror
-from replayhub.site.rejections import drop_pruned_rejections, find_rejected_positions, merge_rejections
+from replayhub.site.rejections import (
+    drop_pruned_rejections,
+    find_rejected_positions,
+    merge_rejected_ids,
+    merge_rejections,
+)
 from replayhub.site.repeats import REPEATED_KEY, RepeatedPublications
 from replayhub.transport.messages.agent import (
     Checkpoint,
@@ -34,12 +39,14 @@ from replayhub.transport.messages.agent import (
     GetInitialCheckpoint,
     OpenAgent,
     OpenedCheckpoint,
+    OpenNumber,
     Pull,
     RejectSegment,
     SessionRequest,
     Start,
 )
 from replayhub.transport.messages.base import Empty
+from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT
 from replayhub.transport.messages.safety import RemoveAgent
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_COUNT
 from replayhub.transport.service import Principal
@@ -92,7 +99,10 @@ class Sessions:
                 self._node.check_not_recovering()
                 with self._reserve_name(request.agent):
                     await self._cursors.save([cursor])
-            return OpenedCheckpoint(**asdict(self._export_committed(cursor)), disk=self._node.disk.get_version())
+            # An unchecked disk may have forgotten opens, so its count could fence this session after a recovery.
+            number = OpenNumber(cursor.creation_id, cursor.open_count) if self._node.is_ready else None
+            checkpoint = self._export_committed(cursor)
+            return OpenedCheckpoint(**asdict(checkpoint), disk=self._node.disk.get_version(), number=number)
 
     def _is_provisional(self, cursor: Cursor) -> bool:
         """Return whether a recovery may yet replace the cursor from which the session started."""
@@ -125,6 +135,8 @@ class Sessions:
         if request.previous_session and short_id != cursor.owner_id:  # Otherwise, this is a retry after a recovery.
             self._check_not_fenced(cursor, request.previous_session)
             self._check_follows_removal(cursor)
+            self._cursors.check_not_removed(request.agent, request.previous_session)
+            self._check_open_number(cursor, request.previous_session, request.previous_number)
         if cursor.has_fenced(request.session):
             raise self._create_fenced_error(request.agent)
         if request.yielded_ids or request.yielded:
@@ -142,6 +154,11 @@ class Sessions:
         if request.agent not in self._cursors.by_agent:
             cursor = replace(cursor, creation_id=short_id)
         cursor, committed = await self._apply_reserved_keys(cursor, committed)
+        if has_own_cursor or request.agent not in self._cursors.by_agent:
+            cursor = cursor.with_committed(committed, request.session)
+        if request.rejected_ids:
+            rejections = merge_rejected_ids(self._catalog, cursor.rejections, request.rejected_ids)
+            cursor = replace(cursor, rejections=rejections)
         # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
         delivered = committed | DotSet(self._find_positions(request.yielded_ids))
         if request.yielded:
@@ -149,15 +166,24 @@ class Sessions:
             cursor, yielded = await self._apply_reserved_keys(cursor, yielded)
             delivered |= yielded
         return replace(
-            cursor.with_committed(committed),
+            cursor,
             handed=cursor.handed | delivered.without_positions(cursor.handed.by_task.get(SKIPPED_KEY, BitMap64())),
             delivered=delivered,
             session=Session(
                 request.session, is_provisional=is_provisional, continued_id=self._get_continued_id(cursor, request)
             ),
             owner_id=short_id,
+            open_count=cursor.open_count + 1,
             fenced_session_ids=tuple(key for key in cursor.list_session_ids() if key != short_id),
         )
+
+    def _check_open_number(self, cursor: Cursor, session_id: str, number: OpenNumber | None) -> None:
+        """R17: fence a session that is too old for `fenced_session_ids`. One that no hub has stored is newer."""
+        if number is None or number.creation_id != cursor.creation_id:
+            return
+        is_owner = shorten_session_id(session_id) == cursor.owner_id
+        if not is_owner and number.open_count + MAX_FENCED_SESSION_COUNT <= cursor.open_count:
+            raise self._create_fenced_error(cursor.agent)
 
     def _get_continued_id(self, cursor: Cursor, request: OpenAgent) -> str | None:
         """R17: a recovery may yet reveal that the process which sent `request` had been fenced."""
@@ -177,7 +203,7 @@ class Sessions:
         by_task = dict(dot_set.by_task)
         if rejected_key := next((key for key in by_task if key.startswith(REJECTED_KEY_PREFIX)), None):
             rejected = by_task.pop(rejected_key)
-            if not self._may_be_predecessor(cursor, rejected_key.removeprefix(REJECTED_KEY_PREFIX)):
+            if not self._is_predecessor(cursor, rejected_key.removeprefix(REJECTED_KEY_PREFIX)):
                 cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
         if repeated := by_task.pop(REPEATED_KEY, None):
             await self._repeats.restore_positions(cursor.agent, repeated)
@@ -185,11 +211,11 @@ class Sessions:
             cursor = replace(cursor, handed=cursor.handed | DotSet(by_task={SKIPPED_KEY: skipped}))
         return cursor, DotSet(dot_set.any_task, by_task)
 
-    def _may_be_predecessor(self, cursor: Cursor, creation_id: str) -> bool:
-        """Return whether `creation_id` may identify a removed agent that had the name of `cursor`."""
+    def _is_predecessor(self, cursor: Cursor, creation_id: str) -> bool:
+        """Return whether `creation_id` identifies a removed agent that had the name of `cursor`."""
         if creation_id == (cursor.creation_id or ""):
             return False
-        return cursor.has_fenced(creation_id) or self._cursors.has_removal(cursor.agent)
+        return creation_id in self._cursors.read_removed_ids(cursor.agent).creation_ids
 
     def _get_wildcard(self) -> str:
         """Return the element of `fenced_session_ids` that matches every session until the site's next recovery."""
@@ -240,7 +266,7 @@ class Sessions:
         async with self._cursors.locks.hold(request.agent):
             learned, cursor = self._get_learned(request), self._cursors.by_agent[request.agent]
             if learned != cursor.committed:
-                await self._cursors.save([cursor.with_committed(learned)])
+                await self._cursors.save([cursor.with_committed(learned, request.session)])
             # R15: `learned` is durable: it was just stored, or equals a `committed` that was stored before.
             return self._export_committed(replace(cursor, committed=learned))
 

@@ -257,10 +257,11 @@ class Site(Node):
             raise
         return await self.discarder.discard_segments(request.ids)
 
-    async def _handle_reject(self, principal: Principal, request: agent.RejectSegment) -> Empty:
+    async def _handle_reject(self, principal: Principal, request: agent.RejectSegment) -> agent.RejectResult:
         await self.sessions.handle_reject(principal, request)
-        await self.reporter.push_report()  # No checkpoint has the rejection yet, so only a report can restore it.
-        return Empty()
+        result = agent.RejectResult(self.disk.get_version())
+        await self.reporter.push_report()  # If the process ends too, only a report can restore the rejection.
+        return result
 
     async def _handle_remove_agent(self, principal: Principal, request: safety.RemoveAgent) -> Empty:
         await self.sessions.handle_remove(principal, request)

@@ -1,6 +1,7 @@
 """The blocking HTTPS client of agents and commands. It is safe in threads, after a fork, and when pickled."""
 
 import contextlib
+import contextvars
 import functools
 import os
 import queue
@@ -9,7 +10,7 @@ import ssl
 import urllib.parse
 import urllib.request
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, cast
 
@@ -29,13 +30,16 @@ from replayhub.transport.messages.base import (
     get_request_path,
     get_response_type,
 )
+from replayhub.transport.messages.sync import Ping
 from replayhub.transport.proxy_url import normalize_proxy_url
 from replayhub.transport.responses import decode_error, decode_response
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS
+from replayhub.transport.upload_stalls import StallDetector
 
 DOWNLOAD_CHUNK_BYTES = 1024 * 1024
 MAX_WRITE_BYTES = 1024 * 1024  # The timeout of a socket applies to a whole write, whatever its progress.
 MAX_IDLE_CONNECTION_COUNT = 32  # To one node.
+PING_TIMEOUT_SECONDS = 2.0
 
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -45,14 +49,24 @@ _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_KEEPCNT, int(INACTIVITY_TIMEOUT_SECONDS / KEEPALIVE_INTERVAL_SECONDS)),
 )
 
+# Set during an upload. urllib3 has no other way to pass a value to the socket of one request.
+_stall_detector = contextvars.ContextVar[StallDetector | None]("stall_detector", default=None)
+
 
 class _TlsSocket(ssl.SSLSocket):
     def send(self, data: Any, flags: int = 0) -> int:
         """A node closes the connection of a refused upload. urllib3 reads the refusal only after a BrokenPipeError."""
         try:
-            return super().send(data, flags)
+            return self._run_operation(functools.partial(super().send, data, flags))
         except ssl.SSLEOFError as error:
             raise BrokenPipeError from error
+
+    def recv_into(self, *arguments: Any, **options: Any) -> int:
+        return self._run_operation(functools.partial(super().recv_into, *arguments, **options))
+
+    def _run_operation(self, operation: Callable[[], int]) -> int:
+        detector = _stall_detector.get()
+        return detector.run_operation(self, operation) if detector else operation()
 
 
 class _ConnectionQueue(queue.SimpleQueue[Any]):
@@ -110,14 +124,30 @@ class BlockingChannel:
                 "R", decode_response(self.url, response.status, response.data, get_response_type(type(request)))
             )
 
-    def put_segment(self, upload: Upload, chunks: Iterable[Chunk]) -> UploadResult:
+    def put_segment(
+        self, upload: Upload, chunks: Iterable[Chunk], timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS
+    ) -> UploadResult:
+        """`timeout_seconds` limits the time without progress at a node that does not answer, not the whole upload."""
+        timeout_seconds = min(timeout_seconds, INACTIVITY_TIMEOUT_SECONDS)
+        context = contextvars.copy_context()
+        context.run(_stall_detector.set, StallDetector(timeout_seconds, self._ping_node))
+        return context.run(self._send_upload, upload, chunks, timeout_seconds)
+
+    def _ping_node(self) -> bool:
+        try:
+            contextvars.Context().run(self.call, Ping(), PING_TIMEOUT_SECONDS)  # Without the upload's detector.
+        except ReplayHubError as error:
+            return not isinstance(error, UnreachableError)
+        return True
+
+    def _send_upload(self, upload: Upload, chunks: Iterable[Chunk], timeout_seconds: float) -> UploadResult:
         headers = {"content-length": str(upload.size)}
         parts = (
             memoryview(chunk)[offset : offset + MAX_WRITE_BYTES]
             for chunk in chunks
             for offset in range(0, len(chunk), MAX_WRITE_BYTES)
         )
-        with self._open_response("PUT", upload.get_path(), headers, parts, INACTIVITY_TIMEOUT_SECONDS) as response:
+        with self._open_response("PUT", upload.get_path(), headers, parts, timeout_seconds) as response:
             return cast("UploadResult", decode_response(self.url, response.status, response.data, UploadResult))
 
     @contextlib.contextmanager

@@ -8,7 +8,6 @@ from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import (
     MAX_BATCH_ID_COUNT,
     Count,
-    Empty,
     Names,
     R,
     Reason,
@@ -52,8 +51,16 @@ class Checkpoint(msgspec.Struct):
     cursor: str
 
 
+class OpenNumber(msgspec.Struct):
+    """Orders the sessions of one agent. `site.cursors.Cursor` describes the fields."""
+
+    creation_id: str | None
+    open_count: Count
+
+
 class OpenedCheckpoint(Checkpoint):
     disk: DiskVersion | None = None  # Contains the session.
+    number: OpenNumber | None = None
 
 
 class GetDiskGeneration(Request[int]):
@@ -76,6 +83,8 @@ class OpenAgent(SessionRequest[OpenedCheckpoint]):
     disk_generation: int | None = None  # If set, a delayed copy of this request cannot fence anyone after a rebuild.
     yielded_ids: SegmentIds = []  # What `previous_session` yielded after `checkpoint`. It does not come again.
     yielded: Checkpoint | None = None  # From `CreateCheckpoint`. It covers what no longer fits `yielded_ids`.
+    rejected_ids: SegmentIds = []  # What this process has rejected.
+    previous_number: OpenNumber | None = None  # The `number` of `previous_session`.
 
 
 class Delivery(msgspec.Struct, gc=False):
@@ -133,7 +142,11 @@ class Commit(SessionRequest[Checkpoint]):
     unyielded_ids: SegmentIds = []
 
 
-class RejectSegment(SessionRequest[Empty]):
+class RejectResult(msgspec.Struct):
+    disk: DiskVersion | None = None  # Contains the rejection.
+
+
+class RejectSegment(SessionRequest[RejectResult]):
     id: SegmentId
     reason: Reason
 

@@ -88,6 +88,7 @@ MAX_ABANDONED_ADD_COUNT = 256
 MAX_DISCARD_COUNT = 10_000
 MAX_REVOKED_TOKEN_COUNT = 10_000
 MAX_FENCED_SESSION_COUNT = 16  # Of one agent.
+MAX_REMOVED_ID_COUNT = 8  # Of each kind, for one agent name.
 SHORT_SESSION_ID_LENGTH = 12
 MAX_MIRRORED_BYTES = 4 * 1024 * 1024  # Of all the dot sets in one report.
 MAX_REPORTED_STATUS_BYTES = 512 * 1024
@@ -106,6 +107,13 @@ class Discard(msgspec.Struct, array_like=True, frozen=True):
 _ShortSessionId = Annotated[str, msgspec.Meta(max_length=SHORT_SESSION_ID_LENGTH)]
 
 
+class RemovedIds(msgspec.Struct, array_like=True, frozen=True):
+    """Identifies the removed agents of one name, latest first. The name may be in use again."""
+
+    session_ids: tuple[_ShortSessionId, ...] = ()
+    creation_ids: tuple[_ShortSessionId, ...] = ()  # An empty one stands for an agent of an earlier release.
+
+
 class AgentHistory(msgspec.Struct, array_like=True, frozen=True):
     """Orders an agent's processes and commits. `site.cursors.Cursor` describes the fields."""
 
@@ -113,6 +121,13 @@ class AgentHistory(msgspec.Struct, array_like=True, frozen=True):
     owner_id: _ShortSessionId | None = None
     creation_id: _ShortSessionId | None = None
     revision: Count = 0
+    committer_id: _ShortSessionId | None = None
+    open_count: Count = 0
+    removed: RemovedIds = RemovedIds()
+
+    def __post_init__(self) -> None:
+        if max(len(self.removed.session_ids), len(self.removed.creation_ids)) > MAX_REMOVED_ID_COUNT:
+            raise ValueError(f"removed has over {MAX_REMOVED_ID_COUNT} IDs of one kind")
 
 
 class SiteReport(msgspec.Struct):

@@ -1,0 +1,17 @@
+# K37: Stable-Baselines3 `remove_pruned` kept rows of a pruned segment
+
+- **Found by** a model that read the documents.
+- **Symptom:** the model's own rows stayed after their segment's prune. So did rows imported from `segment.arrays`, as in
+  the manual of 0.1.0.
+- **Cause:** `export_transitions` does not know the task, and so not the ID. A mapping of arrays has no ID either.
+- **Fix:** an export records its steps in the buffer, and `publish` adds the ID when it gets one of the exported arrays.
+  An import of arrays that are views of a segment hashes that segment.
+- **Test:** `tests/adapters/test_stable_baselines3_origins.py`.
+- **Cost:** one digest for each exported step, and one more hash of a segment that is imported by its `arrays`; not timed.
+  A prune under a cap also removes own rows, as it does from a `ReplayBuffer`.
+
+## Given up
+
+Copies of all columns, and rows that were exported or imported by an earlier release or published by another process.
+The ID is a hash of the task and the exact columns, which the buffer does not have. Matching by value would delete equal
+rows of other segments (CL7). See `tests/known_issues/test_learning_loop.py`.

@@ -1,0 +1,10 @@
+# A restart made a rolled-back site forget which session was the later one
+
+- **Found by** a model that read the code, and reproduced in the simulator.
+- **Symptom:** an agent opened its name at a rolled-back site, which restarted before it reached a hub. After the recovery
+  an earlier process owned the name, or the new one counted as removed.
+- **Cause:** only the site's process knew that it had opened the session.
+- **Fix:** a session that was opened on an unchecked disk is also later if the report lacks it and lists an older one.
+- **Tests:** `test_open_before_the_rollback_check_fences_although_the_site_restarts` and
+  `test_successor_inherits_nothing_if_the_site_restarts_before_its_rollback_check`, in `tests/safety/`.
+- **Cost:** none. If the report and the disk have no session of the name in common, the report's still counts as later.

@@ -1,0 +1,86 @@
+"""A site's recovery gives an agent's name to its latest process, and keeps the latest cursor."""
+
+import pytest
+
+from replayhub import AgentFencedError
+from replayhub.transport.messages.agent import Commit, OpenAgent, Pull
+from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT
+from tests.harness import pull_segments
+from tests.harness.blocking_world import MIRROR_SECONDS
+from tests.simulation.agent import AGENT_TOKEN
+
+
+def test_fence_survives_many_loads_and_a_rebuild(world):
+    fenced_agent, successor = world.open_agent(), world.open_agent()
+    for _ in range(MAX_FENCED_SESSION_COUNT + 1):
+        successor.rewind()
+    world.rebuild_site()
+    with pytest.raises(AgentFencedError):
+        fenced_agent.commit()
+    successor.commit()
+
+
+def test_process_that_has_seen_an_offline_fence_stays_fenced(world):
+    fenced_agent = world.open_agent()
+    world.advance_time(MIRROR_SECONDS)
+    world.partition_machines([world.site])
+    successor = world.open_agent()
+    with pytest.raises(AgentFencedError):
+        fenced_agent.commit()
+    world.site.crash()
+    world.network.dropped_pairs.clear()
+    world.rebuild_site()
+    with pytest.raises(AgentFencedError):
+        fenced_agent.commit()
+    successor.commit()
+
+
+def test_session_from_an_unchecked_disk_continues_after_that_disk_is_lost(world):
+    world.open_agent()
+    world.site.take_backup()
+    for _ in range(MAX_FENCED_SESSION_COUNT + 5):
+        world.open_agent()
+    world.roll_back_site()
+    agent = world.open_agent()
+    world.site.crash()
+    world.rebuild_site()
+    agent.commit()
+
+
+def test_open_before_the_rollback_check_fences_although_the_site_restarts(world):
+    world.open_agent()
+    world.site.take_backup()
+    fenced_agent = world.open_agent()
+    world.roll_back_site(offline_seconds=20)
+    successor = world.open_agent()
+    world.site.crash()
+    world.site.start()
+    world.advance_time(40)
+    with pytest.raises(AgentFencedError):
+        fenced_agent.commit()
+    successor.commit()
+
+
+def commit_after_open_at_clone(world, should_commit_at_clone):
+    """`learner` is yielded 2 segments at the site. It commits them after a clone has opened its name."""
+    agent = world.open_agent()
+    world.add_segments(2)
+    world.site.take_backup()
+    pull_segments(agent, 2)
+    world.advance_time(MIRROR_SECONDS)
+    (clone := world.site.create_clone()).start()
+    world.advance_time(MIRROR_SECONDS)
+    requests = [OpenAgent("learner", "clone")]
+    if should_commit_at_clone:
+        requests += [Pull("learner", "clone", 1, 1, limit=1, wait_seconds=5), Commit("learner", "clone", 2)]
+    for request in requests:
+        world.run_coroutine(clone.node.handle_request(clone.node.authenticate(AGENT_TOKEN), request), clone)
+    world.advance_time(MIRROR_SECONDS)
+    clone.crash()
+    agent.commit()
+    world.advance_time(60)
+
+
+def test_commit_at_a_site_outlasts_an_open_at_its_clone(world):
+    commit_after_open_at_clone(world, should_commit_at_clone=False)
+    assert not list(world.open_agent().pull())
