@@ -31,3 +31,16 @@ def test_misspelled_names_fail_before_and_after_a_recall(start_network):
     for selectors in (["--agent", "writter"], ["--task", "spleen", "--task", "livre"]):
         assert "spelling" in run_cli("outbox", "discard", "--yes", *selectors, *agent_kit, expected_exit_code=1).stderr
     assert receipt.status == "queued"
+
+
+def test_list_accepts_the_selectors_of_a_recall(start_network):
+    network = start_network(2, 1)
+    [first_id], [second_id] = (publish_saved(network.open_agent(name)) for name in ("first", "second"))
+    network.wait_until_listed([first_id, second_id])
+
+    def list_ids(*selectors):
+        return [line.split()[0] for line in network.run_admin_cli("list", *selectors).stdout.splitlines()]
+
+    assert list_ids("--agent=second", "--since=2001-01-01", "--until=2999-01-01") == [second_id]
+    assert list_ids("--until=2001-01-01") == list_ids("--since=2999-01-01") == []
+    assert "spelling" in network.run_admin_cli("list", "--agent=frist", expected_exit_code=1).stderr

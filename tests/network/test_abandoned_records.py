@@ -49,6 +49,7 @@ def test_recall_accepts_names_that_only_a_site_lists(network):
     preview = "prune", "--dry-run", "--site=site-1"
     wait_until(lambda: segment_id in network.run_admin_cli(*preview, expected_exit_code=None).stderr)
     recall = "prune", "--task=spleen", "--agent=writer", "--reason=recall"
+    assert network.run_admin_cli("list", "--task=spleen", "--agent=writer").stdout == ""
 
     assert segment_id in network.run_admin_cli(*recall, "--yes", expected_exit_code=1).stderr
     network.run_admin_cli("prune", segment_id, "--reason=recall", "--yes")

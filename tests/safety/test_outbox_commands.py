@@ -1,5 +1,6 @@
 """`outbox discard`, `publish` and `flush` report the outcome of each segment, also after a fault."""
 
+import datetime
 import json
 
 import numpy as np
@@ -79,24 +80,42 @@ def test_flush_waits_for_an_unrecorded_file_but_no_anonymous_one(world, monkeypa
     assert world.call_node(world.site, Flush("idle")) == expected_count
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DC1: the site does not store the need to prune")
-def test_repeat_of_an_interrupted_discard_fails_while_a_prune_is_needed(world, run_command):
-    world.open_agent().publish(create_arrays(), "liver")
+@pytest.mark.parametrize("selector", ["--all", "--task=liver"])
+@pytest.mark.parametrize("is_pruned", [True, False], ids=["pruned", "republished"])
+def test_repeat_of_an_interrupted_discard_fails_while_a_prune_is_needed(world, run_command, selector, is_pruned):
+    agent, arrays = world.open_agent(), create_arrays()
+    segment_id = agent.publish(arrays, "liver").segment_id
     world.schedule(2, world.site.crash)
-    assert run_command(outbox.command, "discard", "--all", "--yes", "--timeout=3s").exit_code == 1
+    assert run_command(outbox.command, "discard", selector, "--yes", "--timeout=3s").exit_code == 1
     world.site.start()
     world.advance_time(10)
-    result = run_command(outbox.command, "discard", "--all", "--yes")
-    if result.exit_code == 0:
-        pytest.fail(f"The exit code is 0, although no hub stores the discard: {result.output}")
+    result = run_command(outbox.command, "discard", selector, "--yes", "--json")
+    assert (result.exit_code, json.loads(result.stdout)["needs_prune_ids"]) == (1, [segment_id])
+    assert run_command(outbox.command, "list").output == "The outbox is empty.\n"
+    world.network.dropped_pairs.clear()
+    world.advance_time(120)
+    if is_pruned:
+        world.apply_prune([segment_id])
+    else:
+        agent.publish(arrays, "liver").wait()
+    assert run_command(outbox.command, "discard", "--all", "--yes").exit_code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="DC2: the site does not hold the skipped segment")
-def test_unreadable_file_that_a_discard_may_select_is_held(world, run_command, monkeypatch):
-    agent = world.open_agent()
-    _, unreadable_id = (agent.publish(create_arrays(), "liver").segment_id for _ in range(2))
-    volume = world.site.node.durable_files.volume
-    open_file = volume.open_file
+def test_repeat_of_a_final_discard_succeeds(world, run_command, monkeypatch):
+    monkeypatch.setattr("replayhub.site.uploader.Uploader._list_hubs", lambda _self: [])
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    world.open_agent().publish(create_arrays(), "liver")
+    assert [run_command(outbox.command, "discard", "--all", "--yes").exit_code for _ in range(2)] == [0, 0]
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_unreadable_file_that_a_discard_may_select_is_held(world, run_command, monkeypatch, is_missing):
+    agent, arrays = world.open_agent(), create_arrays()
+    agent.publish(create_arrays(), "liver")
+    unreadable_id = agent.publish(arrays, "liver").segment_id
+    volume, names = world.site.node.durable_files.volume, world.site.disk.durable.names
+    open_file, file = volume.open_file, names[unreadable_id]
 
     def open_or_fail(segment_id):
         if segment_id == unreadable_id:
@@ -104,9 +123,29 @@ def test_unreadable_file_that_a_discard_may_select_is_held(world, run_command, m
         return open_file(segment_id)
 
     with monkeypatch.context() as patch:
-        patch.setattr(volume, "open_file", open_or_fail)
-        assert run_command(outbox.command, "discard", "--task=liver", "--yes").exit_code == 1
+        if is_missing:
+            del names[unreadable_id]
+            world.advance_time(10)
+        else:
+            patch.setattr(volume, "open_file", open_or_fail)
+        result = run_command(outbox.command, "discard", "--task=liver", "--yes")
+    names[unreadable_id] = file
     world.network.dropped_pairs.clear()
     world.advance_time(120)
-    if world.hubs[0].node.catalog.get_add(unreadable_id):
-        pytest.fail("The segment was uploaded after its file became readable.")
+    assert not world.hubs[0].node.catalog.get_add(unreadable_id)
+    assert "The site holds them" in str(result.exception)
+    [row] = [line for line in run_command(outbox.command, "list").output.splitlines() if unreadable_id in line]
+    assert row.split()[-2] == "yes"
+    agent.publish(arrays, "liver").wait()
+
+
+def test_discard_selects_by_the_time_of_publication(world, run_command):
+    agent, segment_ids, times = world.open_agent(), [], []
+    for _ in range(3):
+        wall_time = world.site.node.environment.get_wall_time()
+        times.append(datetime.datetime.fromtimestamp(wall_time - 1, datetime.UTC).isoformat())
+        segment_ids.append(agent.publish(create_arrays(), "liver").segment_id)
+        world.advance_time(10)
+    assert run_command(outbox.command, "discard", "--since", times[2], "--until", times[1], "--yes").exit_code == 2
+    run_command(outbox.command, "discard", "--since", times[1], "--until", times[2], "--yes")
+    assert list(world.site.node.outbox.entries) == segment_ids[::2]

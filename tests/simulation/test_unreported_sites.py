@@ -8,10 +8,8 @@ from replayhub.client.health import collect_status
 from replayhub.monitoring.status_metrics import generate_samples
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, GetStatus
 
-GRACE_PERIOD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="DO7: a missing report passes for 5 min")
 
-
-@pytest.mark.parametrize("wait_seconds", [MAX_REPORT_AGE_SECONDS + 60, pytest.param(60, marks=GRACE_PERIOD)])
+@pytest.mark.parametrize("wait_seconds", [MAX_REPORT_AGE_SECONDS + 60, 5])
 def test_status_names_a_site_that_cannot_finish_its_recovery(world, monkeypatch, wait_seconds):
     site, hub_node = world.site, world.hubs[0].node
     world.reissue_site_token()
@@ -27,4 +25,4 @@ def test_status_names_a_site_that_cannot_finish_its_recovery(world, monkeypatch,
     assert site.name in " ".join(collect_status(client).problems)
     samples = generate_samples(statuses[hub_node.name], hub_node.environment.get_wall_time())
     [age_seconds] = [sample.value for sample in samples if sample.name == "report_age_seconds"]
-    assert age_seconds > MAX_REPORT_AGE_SECONDS
+    assert age_seconds >= wait_seconds

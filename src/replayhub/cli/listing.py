@@ -1,16 +1,30 @@
 """`replayhub list`."""
 
 import functools
+import itertools
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
-from replayhub.cli.options import create_timeout_option, hub_option, json_option, kit_option, sites_option, tasks_option
+from replayhub.cli.options import (
+    TIME,
+    check_time_range,
+    create_name_type,
+    create_timeout_option,
+    hub_option,
+    json_option,
+    kit_option,
+    sites_option,
+    tasks_option,
+)
 from replayhub.cli.output import format_json, format_timestamp
 from replayhub.client.listing import prefetch_pages
-from replayhub.client.network import NetworkClient
-from replayhub.client.selectors import check_names, iterate_hub_names
+from replayhub.client.network import HubConnection, NetworkClient
+from replayhub.client.pruning import SegmentIdSet, iterate_abandoned_names
+from replayhub.client.selectors import check_names, iterate_hub_names, iterate_site_names
 from replayhub.errors import NotFoundError
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
@@ -24,6 +38,11 @@ _format_size = functools.lru_cache(4096)(format_size)  # The segments of one tas
 @hub_option
 @tasks_option
 @sites_option
+@click.option(
+    "--agent", "agents", type=create_name_type("agent"), multiple=True, help="Select only this agent name. Repeatable."
+)
+@click.option("--since", type=TIME, help="Select only segments saved at or after this ISO 8601 time (default UTC).")
+@click.option("--until", type=TIME, help="Select only segments saved before this time.")
 @create_timeout_option("30s", "each page")
 @json_option
 def command(
@@ -32,6 +51,9 @@ def command(
     hub_name: str | None,
     tasks: tuple[str, ...],
     sites: tuple[str, ...],
+    agents: tuple[str, ...],
+    since: float | None,
+    until: float | None,
     timeout_seconds: float,
     as_json: bool,
 ) -> None:
@@ -39,20 +61,36 @@ def command(
 
     Each line has a segment's ID, time, size, task and SITE/AGENT. Fails if the hub is not ready.
     """
+    check_time_range(since, until)
     client = NetworkClient(load_kit(kit_path), timeout_seconds)
     client.check_site_names(sites)
     hub = client.select_ready_hub(hub_name)
-    check_names(tasks, (), iterate_hub_names(hub))
+    # Sites may list segments whose adds only removed hubs stored.
+    abandoned_names = (
+        iterate_site_names(hub.connection) if client.site_status else iterate_abandoned_names(client, tasks, agents)
+    )
+    check_names(tasks, agents, itertools.chain(iterate_hub_names(hub), abandoned_names))
     # An agent's kit knows the other sites only from their segments.
     unknown_sites = set(sites) - {client.site_status.name} if client.site_status else set()
-    request = ListSegments(SegmentFilter(list(tasks) or None, list(sites) or None))
+    segment_filter = SegmentFilter(list(tasks) or None, list(sites) or None, list(agents) or None, since, until)
     format_entry = format_json if as_json else _format_entry
-    for page in prefetch_pages(hub.call, request):
-        sys.stdout.write("".join([f"{format_entry(entry)}\n" for entry in page.segments]))
-        unknown_sites.difference_update(entry.site for entry in page.segments)
+    for entries in _iterate_possible_matches(hub, segment_filter):
+        sys.stdout.write("".join([f"{format_entry(entry)}\n" for entry in entries]))
+        unknown_sites.difference_update(entry.site for entry in entries)
     sys.stdout.flush()
     if unknown_sites:
         raise NotFoundError(f"No segment matches --site {min(unknown_sites)}. Only admin.toml can check its spelling.")
+
+
+def _iterate_possible_matches(hub: HubConnection, segment_filter: SegmentFilter) -> Iterator[list[SegmentEntry]]:
+    """Yield the matches in pages, and then the segments for which it is uncertain whether their time matches."""
+    if segment_filter.since is None and segment_filter.until is None:
+        yield from (page.segments for page in prefetch_pages(hub.call, ListSegments(segment_filter)))
+        return
+    seen_ids = SegmentIdSet()  # A hub of an earlier release ignores `is_time_uncertain`, and repeats the matches.
+    for item in (segment_filter, replace(segment_filter, is_time_uncertain=True)):
+        for page in prefetch_pages(hub.call, ListSegments(item, may_omit_uncertain=True)):
+            yield [entry for entry in page.segments if seen_ids.add_id(entry.id)]
 
 
 def _format_entry(entry: SegmentEntry) -> str:

@@ -101,3 +101,8 @@ def create_timeout_option(default: str, subject: str) -> Callable[[F], F]:
     return click.option(
         "--timeout", "timeout_seconds", type=TIMEOUT, default=default, show_default=True, help=description
     )
+
+
+def check_time_range(since: float | None, until: float | None) -> None:
+    if since is not None and until is not None and since >= until:
+        raise click.UsageError("--since must be earlier than --until.")

@@ -35,8 +35,9 @@ UNCONFIRMED_NOTICE = (
 _timeout_option = options.create_timeout_option("15s", "the site node")
 
 
-def _iterate_outbox(connection: NodeConnection) -> Iterator[QueuedSegment]:
-    return (entry for page in iterate_pages(connection.call, ListOutbox()) for entry in page.segments)
+def _iterate_outbox(connection: NodeConnection, *, includes_discarded: bool = False) -> Iterator[QueuedSegment]:
+    request = ListOutbox(includes_discarded=includes_discarded)
+    return (entry for page in iterate_pages(connection.call, request) for entry in page.segments)
 
 
 def _format_entries(entries: list[QueuedSegment]) -> str:
@@ -50,7 +51,7 @@ def _format_entries(entries: list[QueuedSegment]) -> str:
             format_size(entry.size),
             format_age(entry.time, time.time()),
             "possibly" if entry.needs_prune else "no",
-            "yes" if entry.hold_reason else "no",
+            "yes" if entry.hold_reason or entry.is_blocked else "no",
             f"[{reason_numbers.setdefault(entry.delay_reason, len(reason_numbers) + 1)}]",
         )
         for entry in sorted(entries, key=lambda entry: entry.time)
@@ -97,8 +98,8 @@ def acknowledge_losses(
     if selected_ids and not is_confirmed:
         require_confirmation(f"Accept the loss of {format_count(len(selected_ids), 'segment')}?")
     acknowledged_ids = []
-    for start in range(0, len(selected_ids), DISCARD_BATCH_SIZE):
-        acknowledged_ids += connection.call(AcknowledgeLosses(selected_ids[start : start + DISCARD_BATCH_SIZE]))
+    for batch in _split_batches(selected_ids):
+        acknowledged_ids += connection.call(AcknowledgeLosses(batch))
     text = f"Acknowledged the loss of {format_count(len(acknowledged_ids), 'segment')}."
     print_result(acknowledged_ids, text, as_json=as_json)
 
@@ -108,6 +109,8 @@ def acknowledge_losses(
 @options.agent_kit_option
 @options.tasks_option
 @click.option("--agent", "agent_name", type=options.create_name_type("agent"), help="Select only this agent's.")
+@click.option("--since", type=options.TIME, help="Select only segments queued at or after this time (default UTC).")
+@click.option("--until", type=options.TIME, help="Select only segments queued before this ISO 8601 time.")
 @click.option("--held", "only_held", is_flag=True, help="Select only what a schema holds back.")
 @click.option("--all", "selects_all", is_flag=True, help="Select the whole outbox.")
 @options.yes_option
@@ -119,6 +122,8 @@ def discard_entries(
     kit_path: Path,
     tasks: tuple[str, ...],
     agent_name: str | None,
+    since: float | None,
+    until: float | None,
     only_held: bool,
     selects_all: bool,
     is_confirmed: bool,
@@ -126,30 +131,48 @@ def discard_entries(
     as_json: bool,
 ) -> None:
     """Delete unsaved segments. Exits with 1 if one needs a prune: it may have reached a hub, or still could."""
-    if bool(segment_ids) == bool(tasks or agent_name or only_held or selects_all):
-        raise click.UsageError("Give either IDs, or at least one of --task, --agent, --held and --all.")
+    if bool(segment_ids) == bool(tasks or agent_name or only_held or selects_all or (since, until) != (None, None)):
+        raise click.UsageError(
+            "Give either IDs, or at least one of --task, --agent, --since, --until, --held and --all."
+        )
+    options.check_time_range(since, until)
     connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
     agent_names = [agent_name] if agent_name else []
-    entries = [] if segment_ids else list(_iterate_outbox(connection))
+    entries = [] if segment_ids else list(_iterate_outbox(connection, includes_discarded=True))
     queued_names = (UsedNames([entry.task], entry.agents) for entry in entries)
     used_names = itertools.chain(queued_names, iterate_site_names(connection))
     # A recovering site lists its segments only once it also uploads, so it must get the selection before the check.
     defers_check = bool(tasks or agent_names) and not _can_list_segments(connection)
     if not defers_check:
         check_names(tasks, agent_names, used_names)
-    candidates = [entry for entry in entries if not agent_name or agent_name in entry.agents]
-    selected_ids = sorted(set(segment_ids)) or [
-        entry.id for entry in candidates if (not tasks or entry.task in tasks) and (not only_held or entry.hold_reason)
+    candidates = [
+        entry
+        for entry in entries
+        if (not agent_name or agent_name in entry.agents)
+        and (since is None or entry.time >= since)
+        and (until is None or entry.time < until)
     ]
+    matches = [
+        entry for entry in candidates if (not tasks or entry.task in tasks) and (not only_held or entry.hold_reason)
+    ]
+    selected_ids = sorted(set(segment_ids)) or [entry.id for entry in matches if not entry.is_discarded]
+    may_omit = bool(tasks or only_held)
+    unreadable_ids = [entry.id for entry in candidates if may_omit and entry.task is None and not entry.is_discarded]
     if selected_ids and not is_confirmed:
         require_confirmation(f"Discard {format_count(len(selected_ids), 'segment')}? This cannot be undone.")
     if selected_ids and not segment_ids:  # Before any deletion, because a signal or a lost response hides the result.
         click.echo("\n".join([INTERRUPTION_NOTICE, *selected_ids]), err=True)
-    result = _discard_batches(connection, selected_ids, as_json=as_json)
-    if (tasks or only_held) and (unreadable_ids := [entry.id for entry in candidates if entry.task is None]):
+    result = DiscardResult([], [entry.id for entry in matches if entry.is_discarded])
+    requests = [DiscardOutbox([], batch) for batch in _split_batches(unreadable_ids)]
+    _send_requests(
+        connection, requests + list(map(DiscardOutbox, _split_batches(selected_ids))), result, as_json=as_json
+    )
+    if unreadable_ids:
+        is_held = set(unreadable_ids) <= set(result.held_ids)
+        state = "holds them until they are published again" if is_held else "may upload them, or has done so"
         raise ReplayHubError(
             "These segments may match --task or --held, and were not discarded, because their files are unreadable "
-            f"or missing. Discard them by ID: {' '.join(unreadable_ids)}"
+            f"or missing. The site {state}. Discard them by ID: {' '.join(unreadable_ids)}"
         )
     if defers_check:
         check_names(tasks, agent_names, used_names)
@@ -157,11 +180,15 @@ def discard_entries(
         raise SystemExit(1)
 
 
-def _discard_batches(connection: NodeConnection, selected_ids: list[str], *, as_json: bool) -> DiscardResult:
-    """Discard `selected_ids`, and print the result, also after a failure."""
-    result = DiscardResult([], [])
-    starts = range(0, len(selected_ids), DISCARD_BATCH_SIZE)
-    requests = [DiscardOutbox(selected_ids[start : start + DISCARD_BATCH_SIZE]) for start in starts]
+def _split_batches(segment_ids: list[str]) -> list[list[str]]:
+    return [segment_ids[start : start + DISCARD_BATCH_SIZE] for start in range(0, len(segment_ids), DISCARD_BATCH_SIZE)]
+
+
+def _send_requests(
+    connection: NodeConnection, requests: list[DiscardOutbox], result: DiscardResult, *, as_json: bool
+) -> None:
+    """Add the responses to `result`, and print it, also after a failure."""
+    selected_count = sum(len(request.ids) for request in requests)
     try:
         with Progress() as progress:
             while requests:
@@ -169,13 +196,12 @@ def _discard_batches(connection: NodeConnection, selected_ids: list[str], *, as_
                 batch = connection.retry(partial(_send_next_request, connection, requests, deadline), deadline)
                 result.discarded_ids += batch.discarded_ids
                 result.needs_prune_ids += batch.needs_prune_ids
-                progress.show_message(f"Discarded {len(result.discarded_ids):,} of {len(selected_ids):,}")
+                result.held_ids += batch.held_ids
+                progress.show_message(f"Discarded {len(result.discarded_ids):,} of {selected_count:,}")
     finally:  # The IDs that need a prune are no longer listed, so a later failure must not hide them.
         print_result(result, _describe_result(result), as_json=as_json)
-        if requests:
-            unconfirmed_ids = [segment_id for request in requests for segment_id in request.ids]
+        if unconfirmed_ids := [segment_id for request in requests for segment_id in request.ids]:
             click.echo("\n".join([UNCONFIRMED_NOTICE, *unconfirmed_ids]), err=True)
-    return result
 
 
 def _can_list_segments(connection: NodeConnection) -> bool:

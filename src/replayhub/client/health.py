@@ -1,10 +1,11 @@
 """Combines the statuses of all nodes into one report, and names what needs attention."""
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
+from replayhub.catalog.settings import Settings, SiteRegistration
 from replayhub.client.clocks import convert_report_times, find_clock_problems
 from replayhub.client.connection import Deadline
 from replayhub.client.fan_out import Outcomes
@@ -16,6 +17,7 @@ from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatu
 from replayhub.units import format_duration, format_rate, format_size
 
 MAX_QUEUED_SECONDS = 300.0
+FIRST_REPORT_SECONDS = 10.0
 MIN_FREE_BYTES = 500 * 10**6
 POLL_INTERVAL_SECONDS = 0.5
 LOSS_REMEDY = "Start any stopped site, restore the files or publish them again. To give them up, prune their IDs."
@@ -53,8 +55,7 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     problems += [
         f"{name} has sent no valid report, so it is down, starting or recovering. Have it run 'replayhub doctor'."
         for name in site_names
-        if name not in latest
-        and any(hub.unreported_seconds.get(name, 0) > MAX_REPORT_AGE_SECONDS for hub in hubs.values())
+        if name not in latest and _is_report_due(name, client.settings, hubs.values(), now)
     ]
     problems += map(str, [*find_saving_problems(hubs.values()), *clock_problems])
     return NetworkStatus(
@@ -167,6 +168,18 @@ def _find_hub_problems(hub: HubStatus, running_names: set[str]) -> Iterator[str]
         yield describe_storage_faults(hub)
     if hub.is_counting_copies:
         yield describe_incomplete_count(hub)
+
+
+def _is_report_due(site_name: str, settings: Settings, hubs: Iterable[HubStatus], now: float) -> bool:
+    """A site reports when it registers. A report that has since been voided or lost may have named a fault."""
+    registration = settings.get(SiteRegistration, site_name)
+    if (
+        registration
+        and settings.get_access_state(site_name) == "active"
+        and now - registration.time > FIRST_REPORT_SECONDS
+    ):
+        return True
+    return any(hub.unreported_seconds.get(site_name, 0) > MAX_REPORT_AGE_SECONDS for hub in hubs)
 
 
 def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:

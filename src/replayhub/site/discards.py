@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 from collections import Counter
 
+from msgspec.structs import replace
+
 from replayhub.catalog.database import Transaction
 from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.names import REPAIR_AGENT
@@ -11,6 +13,7 @@ from replayhub.node.base import Node
 from replayhub.node.placement import COPY_COUNT
 from replayhub.site.egress import Egress
 from replayhub.site.outbox import Outbox
+from replayhub.site.outbox_listing import OutboxListing
 from replayhub.site.publication_records import ID_PREFIX_LENGTH, create_blocking_nonce
 from replayhub.site.reporter import DISCARDS_KEY, Reporter
 from replayhub.transport.messages.replication import MAX_DISCARD_COUNT, Discard
@@ -20,7 +23,8 @@ CHECK_INTERVAL_SECONDS = 5.0
 
 
 class Discarder:
-    def __init__(self, node: Node, outbox: Outbox, egress: Egress, reporter: Reporter) -> None:
+    def __init__(self, node: Node, outbox: Outbox, egress: Egress, reporter: Reporter, listing: OutboxListing) -> None:
+        self._listing = listing
         self._node = node
         self._outbox = outbox
         self._egress = egress
@@ -30,10 +34,14 @@ class Discarder:
         self._has_applied_stored = False
 
     async def discard_segments(self, segment_ids: list[str]) -> DiscardResult:
+        self._outbox.check_loaded()
         segment_ids = sorted(set(segment_ids))
         async with self._lock:
             async with self._outbox.lock_publications(segment_ids) as publications:
                 ids_by_discard = {item.create_discard(): item.segment_id for item in publications}
+                # Earlier releases queued repair copies of any site's segments. To prune those destroys others' data.
+                published_ids = {item.segment_id for item in publications if item.agent != REPAIR_AGENT}
+                await self._record_unpruned(published_ids)
                 await self._record_discards(list(ids_by_discard))
                 await self._records.store_discards(list(ids_by_discard))
             discarded_ids = await self._egress.discard_entries(segment_ids, is_requested=True)
@@ -44,19 +52,34 @@ class Discarder:
         mirrored_ids = set(discarded_ids) - {key for item, key in ids_by_discard.items() if counts[item] < COPY_COUNT}
         recalled_ids = mirrored_ids - self._egress.find_exposed(discarded_ids)
         pruned_ids = self._node.catalog.look_up(segment_ids).prunes.keys()
-        # Earlier releases queued repair copies of any site's segments. To prune those would destroy others' data.
-        published_ids = {item.segment_id for item in publications if item.agent != REPAIR_AGENT}
+        if final_ids := sorted(recalled_ids | pruned_ids):
+            with contextlib.suppress(StorageFullError):  # A repeat then asks for a needless prune.
+                await self._node.database.write(
+                    lambda item: self._outbox.unpruned_discards.delete_rows(item, final_ids)
+                )
         repair_ids = set(ids_by_discard.values()) - published_ids
         return DiscardResult(discarded_ids, sorted(set(segment_ids) - recalled_ids - pruned_ids - repair_ids))
 
-    async def block_segments(self, segment_ids: list[str]) -> None:
-        """Keep the segments of a refused discard from being uploaded, by a discard that names no publication."""
-        outbox, nonce = self._outbox, self._node.environment.create_nonce()
-        queued_ids = [key for key in segment_ids if key in outbox.entries and not outbox.is_blocked(key)]
-        await self._records.store_discards([Discard(key[:ID_PREFIX_LENGTH], nonce) for key in queued_ids])
+    async def _record_unpruned(self, segment_ids: set[str]) -> None:
+        """Call before the deletion, after which a crash or a lost response would hide the need for a prune."""
+        entries = self._outbox.entries | self._outbox.lost_entries
+        segments = await self._listing.describe_entries([entries[key] for key in sorted(segment_ids)])
+        changes = {"needs_prune": True, "is_discarded": True, "delay_reason": ""}
+        with contextlib.suppress(StorageFullError):  # A discard must be able to free a full disk.
+            await self._outbox.unpruned_discards.insert_segments([replace(item, **changes) for item in segments])
+
+    async def block_segments(self, segment_ids: list[str]) -> list[str]:
+        """Hold the queued and lost ones of `segment_ids` by a discard that names no publication, and return them."""
+        self._outbox.check_loaded()
+        publications, nonce = self._outbox.list_publications(segment_ids), self._node.environment.create_nonce()
+        unblocked_ids = sorted({item.segment_id for item in publications if self._records.follows_all_discards(item)})
+        await self._records.store_discards([Discard(key[:ID_PREFIX_LENGTH], nonce) for key in unblocked_ids])
+        return sorted({item.segment_id for item in publications})
 
     async def reconcile_outbox(self) -> None:
         """Apply the stored discards to the files of this start, and unblock segments that need no decision."""
+        if self._outbox.load_error:
+            return
         async with self._lock:
             with contextlib.suppress(StorageFullError):  # The deletions below may free the disk.
                 await self._records.store_discards([])
@@ -87,6 +110,7 @@ class Discarder:
         `untrusted` was sent with a withdrawn credential, and may be forged. It blocks segments and deletes none (P1),
         and it may fill only half of the list.
         """
+        self._outbox.check_loaded()
         untrusted = [
             Discard(item.id_prefix, create_blocking_nonce(item.nonce))
             for item in untrusted

@@ -17,8 +17,8 @@ from replayhub.transport.messages.base import Upload
 logger = logging.getLogger(__name__)
 
 BLOCKED_REASON = (
-    "It is held, because a discard was requested that may be later than its publication. "
-    "Publish it again to upload it, or delete it with 'replayhub outbox discard ID'."
+    "It is held, because a discard may apply to it, or its publisher's token had been replaced. "
+    "If you trust its content, publish it again to upload it. Otherwise, delete it with 'replayhub outbox discard ID'."
 )
 
 

@@ -24,6 +24,7 @@ from replayhub.site.publication_records import ID_PREFIX_LENGTH, UNRECORDED_AGEN
 from replayhub.site.receipt_log import FIRST_RECEIPT_ID, ReceiptLog
 from replayhub.site.repeats import RepeatedPublications
 from replayhub.site.reporter import DISCARDS_KEY
+from replayhub.site.unpruned_discards import UnprunedDiscards
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import QUARANTINE, SHARDS, Chunk, DiskError, FileStatus
 from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
@@ -123,18 +124,37 @@ class Outbox:
         self._files = node.durable_files
         self.capacity_bytes = capacity_bytes
         self._locks = KeyedLock()
-        discards = node.database.get_value(DISCARDS_KEY, list[Discard]) or []
-        self.records = PublicationRecords(self._files, node.database, discards)
+        self.load_error: str | None = None  # While it is set, the outbox has no entry and refuses requests.
+        self.records = PublicationRecords(self._files, node.database)
+        self.unpruned_discards = UnprunedDiscards(node.database)
         self.repeats = RepeatedPublications(node)
         self._receipts = ReceiptLog(node.database)
         self._incomplete_ids: list[str] = []  # Loaded entries that lack a record or a row.
         self._upgraded_times: dict[str, float] = {}  # The modification time for each file of an earlier release.
         self._pruned_ids: list[str] = []
         node.catalog.prune_listeners.append(self._apply_prunes)
-        self._load_entries(set(discards))
+        self.load_entries()
 
-    def _load_entries(self, database_discards: set[Discard]) -> None:
-        volume, recorded = self._files.volume, self.records.read_publications()
+    def check_loaded(self) -> None:
+        if self.load_error:
+            raise UnavailableError(f"{self._node.name} cannot load its outbox. {self.load_error}")
+
+    def load_entries(self) -> None:
+        """Load all entries, or set `load_error`: without the records, no file may be uploaded or deleted."""
+        database_discards = self._database.get_value(DISCARDS_KEY, list[Discard]) or []
+        try:
+            self.records.load_discards(database_discards)
+            recorded = self.records.read_publications()
+        except DiskError as error:
+            if self.load_error != str(error):
+                logger.error("The outbox cannot be loaded, and will be retried. %s", error)
+            self.load_error = str(error)
+        else:
+            self._insert_loaded_entries(recorded, set(database_discards))
+            self.load_error = None
+
+    def _insert_loaded_entries(self, recorded: dict[str, list[Publication]], database_discards: set[Discard]) -> None:
+        volume = self._files.volume
         sizes = read_unsaved_sizes(self._database)
         file_ids = {segment_id for shard in SHARDS for segment_id in self._list_shard(shard, self.listing_errors)}
         is_upgrade = not self._database.get_value(HAS_RECORDS_KEY, bool)
@@ -201,6 +221,7 @@ class Outbox:
 
     async def store_loaded_entries(self) -> None:
         """Write the rows that a restored database lacks, and the records of files that were found without one."""
+        self.check_loaded()
         while self._upgraded_times:
             segment_id, time = self._upgraded_times.popitem()
             async with self._locks.hold(segment_id):
@@ -266,6 +287,7 @@ class Outbox:
     async def enqueue(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Queue a segment, even a listed one: its replicas may be damaged, which only an upload rules out (R4)."""
         self._node.catalog.check_not_pruned(upload.id)
+        self.check_loaded()
         size = validate_size(upload.size)  # Before the cache evicts anything for it.
         if size > self.capacity_bytes:
             raise LimitExceededError(f"The segment has {size} bytes, but outbox_size is {self.capacity_bytes} bytes.")
@@ -304,6 +326,7 @@ class Outbox:
 
         def record_unsaved(transaction: Transaction) -> None:
             transaction.execute(_INSERT_UNSAVED, upload.id, upload.size)
+            self.unpruned_discards.delete_rows(transaction, [upload.id])
             if was_saved:
                 transaction.execute(_INVALIDATE_OUTCOME, upload.id)
 
@@ -508,6 +531,7 @@ class Outbox:
         # queues that file again, and its uploader finds the prune.
         transaction.execute(f"DELETE FROM publications WHERE {ID_IN_LIST}", encode_list(segment_ids))
         self._receipts.delete_rows(transaction, segment_ids)
+        self.unpruned_discards.delete_rows(transaction, segment_ids)
         transaction.on_commit(queue_deletions)
 
     async def delete_pruned(self) -> None:
@@ -526,6 +550,7 @@ class Outbox:
         return next(iter(self._database.query(sql, segment_id)), None)
 
     async def handle_get_receipts(self, _principal: Principal, request: GetReceipts) -> list[PublicationStatus]:
+        self.check_loaded()
         receipt_ids = request.receipt_ids or [None] * len(request.ids)
         if len(receipt_ids) != len(request.ids):
             raise InvalidRequestError(f"receipt_ids has {len(receipt_ids)} items, but ids has {len(request.ids)}.")
@@ -561,6 +586,7 @@ class Outbox:
         return [statuses.get(segment_id, "unknown") for segment_id in segment_ids]
 
     async def handle_acknowledge_losses(self, _principal: Principal, request: AcknowledgeLosses) -> list[str]:
+        self.check_loaded()
         for segment_id in request.ids:
             await self.requeue_if_present(segment_id)
         return [segment_id for segment_id in request.ids if await self.forget_loss(segment_id)]
@@ -573,6 +599,7 @@ class Outbox:
         def list_lost_ids() -> list[str]:
             return [segment_id for segment_id, entry in self.lost_entries.items() if entry.may_belong_to(request.agent)]
 
+        self.check_loaded()
         await self.changed.wait_until(lambda: list_lost_ids() or count_queued() == 0, request.wait_seconds)
         await self.resolve_losses(list_lost_ids()[:MAX_BATCH_ID_COUNT])
         if lost_ids := list_lost_ids():

@@ -33,6 +33,9 @@ class OutboxMonitor:
     async def check_files(self) -> None:
         """Hash each file that this process has not hashed, or whose size or change time has changed since."""
         outbox = self._outbox
+        if outbox.load_error:
+            outbox.load_entries()
+            self._egress.presume_sent([*outbox.entries, *outbox.lost_entries])
         for shard in list(outbox.listing_errors):
             self._egress.presume_sent(await outbox.retry_listing(shard))
         segment_ids = [*outbox.lost_entries, *outbox.entries]
@@ -70,6 +73,6 @@ class OutboxMonitor:
             stall_reason = self._uploader.describe_delay(entries[self._blocked_id])[:MAX_REASON_LENGTH]
         elif any(map(self._outbox.is_blocked, entries)):
             stall_reason = BLOCKED_REASON
-        stall_reason = next(iter(self._outbox.listing_errors.values()), stall_reason)
+        stall_reason = self._outbox.load_error or next(iter(self._outbox.listing_errors.values()), stall_reason)
         unreadable_count = sum(entry.is_unreadable for entry in entries.values())
         return OutboxFaults(len(self._outbox.lost_entries), unreadable_count, stall_reason)

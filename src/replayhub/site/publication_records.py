@@ -78,19 +78,24 @@ class Publication:
 
 
 class PublicationRecords:
-    def __init__(self, files: SegmentFiles, database: Database, database_discards: list[Discard]) -> None:
+    def __init__(self, files: SegmentFiles, database: Database) -> None:
         self._database = database
         self._files = files
         self._volume = files.volume
         self._nonces_by_prefix: defaultdict[str, set[int]] = defaultdict(set)
+        self._written_discards: set[Discard] = set()
+        self._unwritten_discards: dict[Discard, None] = {}
+        self._database_unwritten: list[Discard] = []
+        self._lock = asyncio.Lock()
+
+    def load_discards(self, database_discards: list[Discard]) -> None:
         matches = filter(None, map(_DISCARD_NAME.fullmatch, self._volume.read_metadata(DISCARDS_DIRECTORY)))
         written = [Discard(match[1], int(match[2])) for match in matches]
-        self._database_unwritten = database.get_value(UNWRITTEN_DISCARDS_KEY, list[Discard]) or []
+        self._database_unwritten = self._database.get_value(UNWRITTEN_DISCARDS_KEY, list[Discard]) or []
         discards = [*database_discards, *self._database_unwritten, *written]
         self._written_discards = set(written)
         # An earlier release kept its discards only in the database.
         self._unwritten_discards = {item: None for item in discards if item not in self._written_discards}
-        self._lock = asyncio.Lock()
         self.add_discards(discards)
 
     def list_discards(self) -> list[Discard]:

@@ -82,7 +82,8 @@ class Site(Node):
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.reporter = reporter.Reporter(self, self.cursors, repeats, self.agent_tokens, self.get_status)
-        self.discarder = discards.Discarder(self, self.outbox, self.egress, self.reporter)
+        self._outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
+        self.discarder = discards.Discarder(self, self.outbox, self.egress, self.reporter, self._outbox_listing)
         self.unchecked_publications = UncheckedPublications(self, self.outbox, self.discarder)
         self.recovery = SiteRecovery(
             self,
@@ -101,7 +102,6 @@ class Site(Node):
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
-        outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
         reader_requests = ReaderRequests(self, self.outbox, self.cursors, self.lost_segments, self._needs)
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
@@ -118,7 +118,7 @@ class Site(Node):
             agent.Flush: Route(AGENTS, self.outbox.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
             safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
-            safety.ListOutbox: Route(AGENTS, outbox_listing.handle_list, needs_readiness=False),
+            safety.ListOutbox: Route(AGENTS, self._outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.AcknowledgeLosses: Route(AGENTS, self.outbox.handle_acknowledge_losses),
             safety.RemoveAgent: Route(AGENTS, self._handle_remove_agent),
@@ -250,12 +250,15 @@ class Site(Node):
         return await self.outbox.handle_get_receipts(principal, request)
 
     async def _handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
+        held_ids = await self.discarder.block_segments(request.hold_ids) if request.hold_ids else []
         try:
             self.agent_tokens.check_write_access()
         except UnavailableError:  # The token may have been replaced, so it may stop an upload but delete nothing.
             await self.discarder.block_segments(request.ids)
             raise
-        return await self.discarder.discard_segments(request.ids)
+        result = await self.discarder.discard_segments(request.ids)
+        result.held_ids = held_ids
+        return result
 
     async def _handle_reject(self, principal: Principal, request: agent.RejectSegment) -> agent.RejectResult:
         await self.sessions.handle_reject(principal, request)

@@ -51,6 +51,8 @@ class QueuedSegment(msgspec.Struct):
     hold_reason: str | None  # Why a schema keeps it from being uploaded.
     delay_reason: str  # Why it is not saved yet, whatever the cause.
     is_lost: bool = False  # Its file is damaged or missing.
+    is_blocked: bool = False  # It is held until it is published again or discarded.
+    is_discarded: bool = False  # It is no longer queued, and needs a prune.
 
 
 class OutboxPage(msgspec.Struct):
@@ -60,15 +62,18 @@ class OutboxPage(msgspec.Struct):
 
 class ListOutbox(Request[OutboxPage]):
     page_token: SegmentId | None = None
+    includes_discarded: bool = False
 
 
-class DiscardResult(msgspec.Struct):
+class DiscardResult(msgspec.Struct, omit_defaults=True):
     discarded_ids: list[str]
     needs_prune_ids: list[str]  # Includes the requested IDs that were no longer queued.
+    held_ids: list[str] = []
 
 
 class DiscardOutbox(Request[DiscardResult]):
     ids: SegmentIds
+    hold_ids: SegmentIds = []  # These are held until they are published again or discarded.
 
 
 class AcknowledgeLosses(Request[list[str]]):
