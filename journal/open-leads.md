@@ -45,8 +45,6 @@ Most of these were seen once, on an overloaded machine.
   At `91a5c58`, one during the catalog's migration logged a traceback too.
 - A hub with a read-only `data/segments` downloaded 92 MB in 15 s for 30 MB of segments that it could not store.
 - A site with a full disk answered 507 to reads of uncached segments, instead of relaying them.
-- `outbox list` showed a segment that was held for a [replaced token](bugs/k15-replaced-token-publishes-after-rollback.md)
-  as not held and possibly sent, blamed a discard, and advised publishing it again.
 - `audit` dates a prune by one hub's clock, which made it 14 days wrong with skewed clocks.
 - At `91a5c58`, a NUL in `ca_bundle` gave a traceback.
 - In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.

@@ -5,6 +5,7 @@
   the site had lost a segment. No metric named the site.
 - **Cause:** the checks and metrics covered only sites with a report.
 - **Fix:** that of OT11: the site has a `report_age_seconds` series at once, and fails `status --check` after 5 minutes.
-- **Open:** the check passes during those 5 minutes. A shorter delay was not tried.
+- **Second fix:** the check passed during those 5 minutes. It now fails at once if the site's registration is over 10 s
+  old. A site reports when it registers, so the 10 s only exempt its first start.
 - **Test:** `tests/simulation/test_unreported_sites.py`.
-- **Cost:** that of OT11.
+- **Cost:** that of OT11. `status --check` fails from a `site reissue` until the site has joined and reported.

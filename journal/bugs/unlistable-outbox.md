@@ -6,6 +6,11 @@
 - **Fix:** The site starts, reports the shard as its `stall_reason`, and lists it again at each check of the outbox.
 - **Test:** `tests/safety/test_unlistable_outbox.py::test_site_starts_with_an_unlistable_outbox_shard`.
 - **Cost:** A file in that shard that has neither a record nor a row is unknown until the listing succeeds.
-- **Open:** An unlistable `segments/publications` or `segments/discards` still stops the start, now with its name in the
-  error. Without those records the site could upload a discarded segment, or delete a republished one. The expected
-  failure is `test_site_starts_with_an_unlistable_record_directory`.
+
+## The directories of the records
+
+- **Symptom:** An unlistable `segments/publications` or `segments/discards` still stopped the start.
+- **Fix:** The site starts without loading its outbox, and retries at each check. Without those records it could upload a
+  discarded segment, or delete a republished one, so until then it refuses every request that depends on the outbox.
+- **Test:** `test_site_starts_with_an_unlistable_record_directory`, in the same file.
+- **Cost:** Meanwhile, the status shows an empty outbox beside the `stall_reason`, and a recovery does not finish.
