@@ -51,11 +51,47 @@ What it holds is evidence. What it lacks is not.
 | `check-stop` | It counts present copies. A segment that only the silent hub lists is not checked, as without a rollback. |
 | Look-ups for a prune by ID | They count: the operator's IDs are pruned whatever the answer. |
 
+## Which waits are necessary
+
+Each proof gives two histories in which every running node has the same disk and receives the same messages. A node must
+act alike in both. The proofs assume that any two connected hubs that have joined can save and prune, that a node
+recovers from any older disk, and that no clock decides (R3).
+
+**Lemma.** Let hub A start while hub P is silent. In history 1, P died and A restarted. In history 2, A's disk was
+captured at that stop. Then P ran again, A ran with P while the other hubs were cut off from both, and the two stored a
+record r. P died, and A returned to the snapshot. The other hubs saw only an outage of A in both. A clean stop does not
+help, since the snapshot contains its marker. Nor can a peer vouch for A: it was cut off.
+
+| Wait | What history 2 would break without it |
+|---|---|
+| A lists nothing (EH6) | r is a prune that A applied and confirmed, and A lists the segment again (P5). |
+| A site's recovery does not skip P (EH4, EH6) | The site was with A and P. It delivers a segment whose prune it had applied (P5), or later hands r's segment over twice as unseen (P3). |
+| A's drain (EH1), and `hub remove --dead P` | r is an add. P has its last copy, and the removal reports that nothing is abandoned (P2). Only the operator can tell the histories apart, and does so with `--assume-no-rollback`. |
+| A site's recovery skips only one hub, added ones included (EH3) | The added hub J started, was the second copy of P's record, and the site saw it. The running hubs cannot know whether P had a gate for J, or ran a release without gates. |
+| A restarted site waits while two hubs are silent | Take the site for A, and those hubs for P. It hands over again what it had handed (P3). It uploads a segment that it had discarded, or that a replaced token published (K15), and no prune can undo a disclosure. |
+
+The converse limits what can be detected. One failed hub must not stop a site, so in history 1 A serves sites (K7), and
+with three hubs it votes on cap prunes (EH7). It then does so in history 2 too. Likewise, an offline site that accepts
+loads, commits and discards after a restart accepts them after a rollback (ES5, K15).
+
+### Removing the assumption
+
+The lemma needs A to pair with P while no third hub sees it. A can promise on its disk not to do so. These options were
+compared by reasoning, and only the last was built.
+
+| Option | Fault |
+|---|---|
+| A excludes any silent hub until a third hub has stored A's later state | A hub that returns cannot save with A alone, so a stall of listings becomes one of saving. With three hubs, one failed hub causes it. It also reopens a rollback: an empty disk has no promise, so A can be wiped, pair with P, and return to the snapshot. |
+| The exclusion expires, and a peer vouches that A's outage was shorter | It rests on that peer's clock, which a paused machine stops. |
+| A marker in volatile memory shows that the disk was not replaced | It does not survive a reboot or a new container. |
+| An added hub refuses records until two hubs have seen it | A hub of an earlier release would not. |
+| **A excludes only an added hub that has never run** ([FH2](bugs/fh2-unstarted-hub-stalls-recovery.md)) | No saving has depended on that hub. If A is wiped, both are recovering, and neither takes an upload or a prune. |
+
 ## Costs
 
 - With two hubs down or cut off, a site that restarts only queues publications. Running sites are not affected.
 - A hub that starts while another is down lists nothing until that one answers or is removed. The removal then needs
-  `--abandon-last-copies`, and a `prune` by selector exits with 1. A prune by ID works.
+  `--assume-no-rollback`, and a `prune` by selector exits with 1. A prune by ID works.
 - A hub sends each peer one more message a second under load, and one in 10 s when idle. It makes at most one more
   commit a second.
 

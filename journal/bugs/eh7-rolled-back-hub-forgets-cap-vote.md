@@ -7,6 +7,8 @@
 - **Fix:** a hub votes only if at most one voter has not answered its rollback check. With four or more voters, another
   hub of any earlier majority has then answered.
 - **Given up:** three voters. Refusing there would stop cap prunes, and then saving, after one dead hub and one restart.
+  No running node can tell that from this rollback ([proof](../rollback-witnesses.md#which-waits-are-necessary)), so no
+  fix keeps both. Requiring all three votes would stop saving after one dead hub even without a restart.
 - **Test:** `tests/simulation/test_unconfirmed_hubs.py::test_hub_that_lacks_two_answers_does_not_vote_on_cap_prunes`,
   and an expected failure in `tests/known_issues/test_undetected_rollback.py`.
 - **Cost:** a hub that starts while two voters are down does not vote.

@@ -9,4 +9,4 @@
 - **Test:** `tests/simulation/test_rollback_witnesses.py`.
 - **Cost:** availability, and two new requests; see the design.
 - **Given up:** a state that only one hub has seen, if that hub has reached no peer since and does not answer. The
-  design shows why. A rolled-back hub then lists nothing, but still serves its old catalog and segments to sites.
+  [proof](../rollback-witnesses.md#which-waits-are-necessary) shows why. A rolled-back hub then lists nothing, but still serves its old catalog and segments to sites.

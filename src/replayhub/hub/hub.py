@@ -21,9 +21,10 @@ from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
 from replayhub.hub.census import Census
 from replayhub.hub.disk_gossip import DiskGossip
-from replayhub.hub.disk_states import ProgressFilter
+from replayhub.hub.disk_states import DiskStates, ProgressFilter
 from replayhub.hub.download_rate import DownloadRateController
 from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
+from replayhub.hub.first_contacts import FirstContacts
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
 from replayhub.hub.pass_monitor import PassMonitor
@@ -91,7 +92,9 @@ class Hub(Node):
         self.author = RecordAuthor(environment, self.catalog, self.clock, self._check_writable)
         tie_breaker = TieBreaker(self.catalog.settings, self.author, self.durable_files, self.links)
         self.auditor.break_tie = tie_breaker.prepare_replacement
-        self.sync = HubSync(self, self.get_hub_state)
+        disk_states = DiskStates(self.database, self.links)
+        self.first_contacts = FirstContacts(self, disk_states)
+        self.sync = HubSync(self, self.get_hub_state, self.first_contacts.admit_hub)
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.replicas)
@@ -109,7 +112,7 @@ class Hub(Node):
         self.census = Census(self, self.replicas.index, self.surveyor, topology, self.scrubber.adopt_all_files)
         self.pass_monitor = PassMonitor()
         self.readiness = Readiness(self, self.scrubber.adopt_all_files)
-        self.disk_gossip = DiskGossip(self, self.sync.check_peer_access)
+        self.disk_gossip = DiskGossip(self, disk_states, self.first_contacts, self.sync.check_peer_access)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.reports = SiteReports(self, self.author)
@@ -192,6 +195,7 @@ class Hub(Node):
             self.links.run_for_each(self.removal_syncs.track_peer),
             self.rollback_check.run(progress.consume_change, max_unanswered_count=0),
             self.disk_gossip.run(),
+            self.first_contacts.run(),
             self.readiness.complete_startup(),
             self.scheduler.grant_turns(),
             repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
@@ -253,6 +257,7 @@ class Hub(Node):
             is_ready=self.is_ready,
             is_recovering=self.disk.is_recovering,
             is_unconfirmed=not self.rollback_check.is_confirmed,
+            first_contacts=self.first_contacts.get_report(),
             is_salvaging=self.disk.is_recovering and self.readiness.salvage.is_pending,
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),

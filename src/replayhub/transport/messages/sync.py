@@ -34,6 +34,7 @@ class HubState(msgspec.Struct, frozen=True):
     lost_count: Count = 0  # The lost ones among those.
     peer_unavailable_counts: dict[str, tuple[Count, Count]] = {}  # Both counts of each reachable peer, unless 0.
     is_unconfirmed: bool = False  # R11: a hub that could reveal a rollback of its disk has not answered yet.
+    first_contacts: dict[str, bool] = {}  # By added hub without `has_started`: whether this hub has seen it run.
     is_salvaging: bool = False  # R12: its damaged catalog may hold records that it has yet to offer.
 
 
