@@ -41,9 +41,7 @@ Most of these were seen once, on an overloaded machine.
 - Five full hubs with caps of 1 MB stopped saving while two were down: after about 45 segments, or after about 20 if a
   third had restarted. The latter may be a cost of [EH7](bugs/eh7-rolled-back-hub-forgets-cap-vote.md)'s fix.
 - A discard of 10,050 held segments began deleting after about 2 minutes, at 8 files a second. Both runs timed out.
-- An injected I/O error on the catalog's log or `marker.next` ended a node with a traceback twice, and gave a bare 500 once.
-  At `91a5c58`, one during the catalog's migration logged a traceback too.
-- A hub with a read-only `data/segments` downloaded 92 MB in 15 s for 30 MB of segments that it could not store.
+- An injected I/O error on the catalog's log or `marker.next` gave a bare 500 once.
 - A site with a full disk answered 507 to reads of uncached segments, instead of relaying them.
 - `audit` dates a prune by one hub's clock, which made it 14 days wrong with skewed clocks.
 - At `91a5c58`, a NUL in `ca_bundle` gave a traceback.

@@ -9,4 +9,9 @@
   was an unlink of every pruned ID on every hub, for its cost.
 - **Test:** `tests/simulation/test_disk_errors.py::test_prune_deletes_an_unreadable_file_whose_replica_was_abandoned`.
 - **Cost:** One more table in a hub's database, and two statements for each batch of prunes.
-- **Not changed:** During the fault, the tester counted 236 failed repairs in 23 s, because a new row has no back-off.
+
+## Repeated repairs
+
+The tester also counted 236 failed repairs in 23 s: the back-off ended with the deleted row, and the holders requested a new
+one at once. After a disk fault, the hub now ignores such requests for 10 s, unless the segment has fewer than two copies
+(`test_repair_into_an_inaccessible_directory_backs_off`). A third copy's move to its home can therefore take 10 s longer.

@@ -1,4 +1,4 @@
-# K18: a node adopted another network's 0.1.0 segment files (partly open)
+# K18: a node adopted another network's 0.1.0 segment files
 
 - **Found by:** a model, by reading the limits in the manual.
 - **Symptom:** a site became ready with the outbox of another network, if the directory had no database.
@@ -8,7 +8,8 @@
 - **Test:** `tests/robustness/test_ownership.py::test_segments_without_an_owner_or_a_database_need_confirmation`.
 - **Cost:** one manual step for a node that lost its database before its first start with 0.2.0.
 
-## Given up
+## Beside a damaged database
 
-Files beside a *damaged* database are still adopted. A segment names no network, so that directory can be identical to
-the node's own after damage, from which it must recover without a manual step.
+Such files were still adopted. A site now adopts them only if `damaged.db` shows its own agents' token, and otherwise asks
+for the same manual step (`test_site_adopts_an_unowned_outbox_only_beside_its_own_damaged_database`). A hub still keeps them,
+because it lists no replica of an unknown site, and `status --check` names them.

@@ -7,3 +7,9 @@
   absent. Still open: damage that yields another valid name is refused, now with a harmless remedy. A checksum would change the format.
 - **Test:** `tests/deployment/test_damaged_owner.py`.
 - **Cost:** none.
+
+## Given up
+
+One flipped bit turns `site-1` into `site-3`, and the directory is then identical to that site's, whose outbox this node
+must not upload. The catalog cannot rule that name out, because it may be a backup. A second copy of the name would tell
+them apart only until a restore merges two directories. The refusal loses nothing, so it stays.

@@ -1,9 +1,11 @@
 """`verify` reads a hub's catalog from the disk."""
 
 import contextlib
+import sqlite3
 
 import pytest
 
+from replayhub.catalog.page_checksums import PAGE_BYTES
 from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.client.verification import verify_network
 from replayhub.errors import UnavailableError
@@ -64,7 +66,7 @@ def test_verify_scrubs_no_catalog_while_another_may_be_lost(start_network, monke
     wait_until(lambda: not verify_network(client, print).problems)
 
     def call_faulty_hub(hub, request):
-        if isinstance(request, ScrubCatalog):
+        if isinstance(request, ScrubCatalog) and not request.is_report_only:
             scrubbed_hub_names.append(hub.name)
             if fault == "damage":
                 return CheckPage(0, 1, None)
@@ -77,3 +79,21 @@ def test_verify_scrubs_no_catalog_while_another_may_be_lost(start_network, monke
         network.hubs[0].stop()
     assert bool(verify_network(client, print).problems) == bool(fault)
     assert scrubbed_hub_names == expected_hub_names
+
+
+def test_verify_reports_a_damaged_page_while_a_hub_is_down(start_network):
+    network = start_network(3, 0)
+    hub, client = network.hubs[0], NetworkClient.from_admin_kit(network.admin_kit, 30)
+    wait_until(lambda: not verify_network(client, print).problems)
+    network.hubs[2].stop()
+    path = hub.data_path / "catalog.db"
+    with contextlib.closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as connection:
+        # No query of an idle hub reads this table.
+        [(page_number,)] = connection.execute("SELECT rootpage FROM sqlite_schema WHERE name = 'duplicate_adds'")
+    damage_database(path, page_number * PAGE_BYTES - 100)
+
+    problems = verify_network(client, print).problems
+
+    assert any(f"catalog of {hub.name} is damaged" in problem for problem in problems)
+    assert any("hub-3 is unreachable" in problem for problem in problems)
+    assert hub.get_status().state == "ready"

@@ -111,3 +111,23 @@ def test_segments_without_an_owner_or_a_database_need_confirmation(start_network
 
     owner_path.write_text(owner)
     node.restart()
+
+
+@pytest.mark.parametrize("is_own_database", [False, True])
+def test_site_adopts_an_unowned_outbox_only_beside_its_own_damaged_database(start_network, tmp_path, is_own_database):
+    shutil.unpack_archive(UNOWNED_ARCHIVE_PATH, tmp_path)
+    [site] = start_network(2, 1).sites
+    site.stop()
+    shutil.rmtree(site.data_path / "segments")
+    shutil.copytree(tmp_path / "site-1/segments", site.data_path / "segments")
+    database_path = site.data_path / "catalog.db"
+    content = bytearray(database_path.read_bytes() if is_own_database else b"damaged" * 1000)
+    content[4095] ^= 1  # In the checksum of the first page.
+    database_path.write_bytes(content)
+
+    if is_own_database:
+        site.restart()
+    else:
+        for _ in range(2):
+            assert "names no owner" in run_cli("site", "serve", site.config_path, expected_exit_code=1).stderr
+    assert (site.data_path / "damaged.db").exists()

@@ -275,3 +275,21 @@ def test_prune_deletes_an_unreadable_file_whose_replica_was_abandoned(monkeypatc
         assert segment_id not in hub.disk.durable.names
 
     run_script(run_scenario, hub_count=3)
+
+
+def test_repair_into_an_inaccessible_directory_backs_off(world, monkeypatch):
+    [segment_id] = world.add_segments(1)
+    world.advance_time(30)
+    hub, attempt_times = world.list_holders(segment_id)[0], []
+    volume = hub.node.durable_files.volume
+
+    def record_attempt(*_arguments):
+        attempt_times.append(world.loop.time())
+        raise_disk_error()
+
+    monkeypatch.setattr(volume, "open_file", raise_disk_error)
+    monkeypatch.setattr(volume, "open_uncached", raise_disk_error)
+    monkeypatch.setattr(volume, "sync_names", record_attempt)
+    world.run_coroutine(hub.node.replicas.verify_replica(segment_id), hub)
+    world.advance_time(60)
+    assert len(attempt_times) < 30

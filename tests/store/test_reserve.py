@@ -44,3 +44,9 @@ def test_allocation_that_exceeds_the_quota_keeps_no_space(tmp_path, monkeypatch)
     monkeypatch.setattr(os, "posix_fallocate", allocate_partially)
     ReserveFile(tmp_path / "reserve").allocate_space()
     assert (tmp_path / "reserve").stat().st_size == 0
+
+
+def test_reserve_holds_space_if_fallocate_allocates_no_blocks(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "posix_fallocate", lambda descriptor, offset, size: os.ftruncate(descriptor, offset + size))
+    ReserveFile(tmp_path / "reserve").allocate_space()
+    assert (tmp_path / "reserve").stat().st_blocks * 512 >= RESERVE_BYTES

@@ -64,6 +64,13 @@ def read_streams(path: Path, owner: str, last_commit_count: int | None) -> Damag
     return DamagedStreams()
 
 
+def read_text_value(path: Path, key: str) -> str | None:
+    """Return an unverified value of `node_state`, or None if it is unreadable."""
+    with contextlib.suppress(*_READ_ERRORS), _open_unchanged(path) as connection:
+        return Reader(connection, _raise_damage).get_value(key, str)
+    return None
+
+
 def read_records(path: Path, stream: DamagedStream, sequences: range) -> rows.Bodies:
     """Return the intact records and the gaps among `sequences`, by sequence."""
     offset = rows.create_position(stream.number, 0)

@@ -209,13 +209,11 @@ class Database(Reader):
             raise UnavailableError("The catalog's checkpoint failed: its disk is full, or another program reads it.")
 
     async def verify_pages(self, first_index: int, limit: int) -> bool:
-        """Call `verify_pages_on_disk`, after `force_checkpoint`. A damaged page stops the node, which then recovers."""
+        """Call `verify_pages_on_disk`, after `force_checkpoint`. A damaged page raises, and stops nothing."""
         path = self._connection.filename
-        try:
+        with translate_damage_errors():
             async with self._checkpoint_lock:
                 return await self.runner(lambda: verify_pages_on_disk(path, first_index, limit))
-        except _DAMAGE_ERRORS as error:
-            self.report_damage(str(error))
 
     async def run(self) -> NoReturn:
         """Commit submitted writes. An I/O error ends the node: after a failed fsync the file's state is unknown."""

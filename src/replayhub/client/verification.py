@@ -1,8 +1,9 @@
 """Audits the catalogs and replicas of a running network."""
 
+import itertools
 import math
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 import msgspec
 
@@ -57,17 +58,22 @@ def run_check(
     return totals
 
 
-def _scrub_catalogs(client: NetworkClient, hub_names: Iterable[str], show_progress: ShowProgress) -> str | None:
-    """Scrub one hub at a time. Stop at the first problem, and return it."""
+def _scrub_catalogs(
+    client: NetworkClient, hub_names: Iterable[str], show_progress: ShowProgress, *, is_report_only: bool
+) -> Iterator[str]:
+    """Scrub one hub at a time, and yield the problems."""
+    request = ScrubCatalog(is_report_only=is_report_only)
+    remedy = (
+        "To rebuild it, verify again once all hubs are ready" if is_report_only else "Verify again after its recovery"
+    )
     for name in hub_names:
         try:
-            if run_check(client.connect_to_hub(name), ScrubCatalog(), "record", show_progress).fault_count:
-                return f"A page of the catalog of {name} is damaged. Verify again after its recovery."
+            if run_check(client.connect_to_hub(name), request, "record", show_progress).fault_count:
+                yield f"A page of the catalog of {name} is damaged. {remedy}."
         except NotFoundError:  # A hub of an earlier release lacks this request.
             continue
         except ReplayHubError as error:  # A hub that detects damage restarts, possibly before it answers.
-            return f"The catalog scrub of {name} did not finish. {error}"
-    return None
+            yield f"The catalog scrub of {name} did not finish. {error}"
 
 
 def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verification:
@@ -90,10 +96,11 @@ def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verifi
         problems.append(f"The hubs are partitioned: {' | '.join(', '.join(names) for names in partitions)}.")
     problems += [f"{name} lags behind {source}." for source, name in _find_lagging_hubs(client, serving, show_progress)]
 
-    # A hub discards a catalog that fails its scrub, so all other hubs must be able to supply the records. After a
-    # failure no audit runs either: it could make another hub discard its catalog before that recovery ends.
-    if not problems and (scrub_problem := _scrub_catalogs(client, serving, show_progress)):
-        return Verification({}, CheckTotals(), [scrub_problem])
+    # A rebuild needs every other hub, so a hub only reports its damage while there is another problem. After a failure
+    # no audit runs: it could make another hub discard its catalog before that recovery ends.
+    scrub_problems = _scrub_catalogs(client, serving, show_progress, is_report_only=bool(problems))
+    if failures := list(itertools.islice(scrub_problems, None if problems else 1)):
+        return Verification({}, CheckTotals(), [*problems, *failures, "No record or replica was checked."])
 
     audits, errors = run_for_each(serving, audit_hub, math.inf)  # Each page has its own timeout.
     problems += [f"The audit of {name} did not finish. {error}" for name, error in errors.items()]

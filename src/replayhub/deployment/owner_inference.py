@@ -105,7 +105,8 @@ class OwnerInference:
         registration = node.catalog.settings.get(SiteRegistration, node.name)
         token_hash = node.database.get_value("agent_token", str)
         if (registration and registration.disk_generation == self._generation) or any(
-            report.disk.generation == self._generation or token_hash in report.revoked_token_hashes
+            self._generation in (report.disk.generation, report.void_generation)
+            or token_hash in report.revoked_token_hashes
             for report in filter(None, reports.values())
         ):
             return True

@@ -6,15 +6,17 @@ import itertools
 from pathlib import Path
 from typing import NoReturn
 
+from replayhub.catalog.damaged_catalog import read_text_value
 from replayhub.catalog.database import ID_IN_LIST, Database, encode_list
 from replayhub.catalog.settings import HubMember, Settings
 from replayhub.deployment.config import NodeIdentity
 from replayhub.errors import ConfigurationError, StorageFullError
 from replayhub.names import NAME_PATTERN
 from replayhub.node.base import Node
+from replayhub.site.site import Site
 from replayhub.store.atomic_write import write_file_atomically
 from replayhub.store.disk import translate_os_errors
-from replayhub.store.volume import SHARDS
+from replayhub.store.volume import SHARDS, DiskError
 
 
 class Ownership:
@@ -60,9 +62,8 @@ class Ownership:
         """Refuse a `segments/` without an owner if the database is new or should know some files, and knows none."""
         path, database = self._data_path / "segments", node.database
         has_replicas = self.is_hub and not node.disk.is_recovering and database.query("SELECT 1 FROM replicas LIMIT 1")
-        # Files do not name their network, so without a database only the operator knows their owner. A node that has
-        # quarantined its database recovers by itself.
-        is_database_lost = not (database.commit_count or (self._data_path / "damaged.db").exists())
+        # Files do not name their network, so without a database only the operator knows their owner.
+        is_database_lost = not (database.commit_count or self._may_adopt_files_after_damage(node))
         has_owner = database.get_value("owner", str) is not None
         if (path / "owner").exists() or not (has_replicas or has_owner or is_database_lost):
             return
@@ -73,16 +74,23 @@ class Ownership:
             if not (lookup.adds or lookup.prunes or database.query(sql, encode_list(segment_ids))):
                 if is_database_lost:
                     raise ConfigurationError(
-                        f"{path} names no owner and has no database, so its files may be another network's. If they "
-                        f"are this node's, write {self.owner!r} to {path / 'owner'}. Otherwise move them away."
+                        f"{path} names no owner and has no usable database, so its files may be another network's. "
+                        f"If they are this node's, write {self.owner!r} to {path / 'owner'}. Otherwise move them away."
                     )
                 # A restored database knows none of the node's own later files either, and those may be the only copies.
                 remedy = f"If it is this node's, and newer than a restored database, write {self.owner!r} to 'owner'. "
                 self.refuse_data("a node with another catalog", path, remedy)
 
+    def _may_adopt_files_after_damage(self, node: Node) -> bool:
+        """A hub lists no file that its network does not know. A site uploads its files, so it needs evidence."""
+        damaged_path = self._data_path / "damaged.db"
+        if isinstance(node, Site):
+            return read_text_value(damaged_path, "agent_token") == node.options.agent_token_hash
+        return damaged_path.exists()
+
     async def record_owner(self, database: Database) -> None:
-        """The database is last, so the volumes of one that names its owner do too. A full disk defers the rest."""
-        with contextlib.suppress(StorageFullError), translate_os_errors():
+        """The database is last, so the volumes of one that names its owner do too. A disk error defers the rest."""
+        with contextlib.suppress(StorageFullError, DiskError), translate_os_errors():
             for path in self._volume_paths:
                 if not (path / "owner").exists():
                     await asyncio.to_thread(write_file_atomically, path / "owner", f"{self.owner}\n".encode(), 0o640)

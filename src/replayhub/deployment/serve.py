@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import faulthandler
 import functools
 import gc
@@ -17,6 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
 
+import apsw
 import uvloop
 from pyreqwest.client import Client
 
@@ -34,7 +36,7 @@ from replayhub.deployment.known_hubs import record_next_change
 from replayhub.deployment.malloc import configure_malloc
 from replayhub.deployment.owner_inference import OwnerInference
 from replayhub.deployment.ownership import Ownership
-from replayhub.errors import ConfigurationError, InvalidRequestError
+from replayhub.errors import ConfigurationError, InvalidRequestError, ReplayHubError, StorageFullError
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.monitoring.loop_lag import measure_loop_lag
 from replayhub.monitoring.metrics import NodeMetrics
@@ -46,6 +48,7 @@ from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
 from replayhub.store.quarantine import restore_quarantined_files
+from replayhub.store.volume import DiskError
 from replayhub.transport.application import Application
 from replayhub.transport.server import Endpoint
 
@@ -135,6 +138,31 @@ def _drop_unset(**options: object) -> dict[str, Any]:
     }
 
 
+def _is_disk_failure(error: BaseException) -> bool:
+    if isinstance(error, OSError):
+        return error.errno in {errno.EIO, errno.EROFS, errno.ENOSPC, errno.EDQUOT}
+    return isinstance(error, apsw.FullError | apsw.IOError | apsw.CantOpenError | StorageFullError | DiskError)
+
+
+@contextlib.contextmanager
+def _translate_disk_failures(data_path: Path) -> Iterator[None]:
+    """Replace the traceback of a disk failure that has ended the node by one message."""
+    try:
+        yield
+    except ReplayHubError:
+        raise
+    except Exception as error:
+        failure: BaseException | None = ExceptionGroup("", [error]).subgroup(_is_disk_failure)
+        if failure is None:
+            raise
+        while isinstance(failure, BaseExceptionGroup):
+            failure = failure.exceptions[0]
+        raise DiskError(
+            f"The disk of {data_path} is full or failing: {str(failure).rstrip('.')}. "
+            "Free space or repair the disk, and start the node again."
+        ) from error
+
+
 class _NodeProcess:
     def __init__(self, directory: NodeDirectory, client: Client, *, rebuild: bool) -> None:
         self._directory = directory
@@ -148,6 +176,7 @@ class _NodeProcess:
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
         tls_paths = self._directory.certificate_path, self._directory.key_path
         with (
+            _translate_disk_failures(self._data.path),
             contextlib.closing(self._data),
             contextlib.closing(Endpoint(*parse_address(listen), *tls_paths)) as endpoint,
         ):

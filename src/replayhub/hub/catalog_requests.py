@@ -1,5 +1,7 @@
 """Requests that list, prune or audit the catalog."""
 
+import contextlib
+
 from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Dot, Kind
 from replayhub.catalog.vectors import covers
@@ -77,7 +79,10 @@ class CatalogRequests:
             self._has_checkpoint = True
         try:
             has_more_pages = await database.verify_pages(first_index, SCRUB_PAGE_COUNT)
-        except DatabaseDamagedError:
+        except DatabaseDamagedError as error:
+            if not request.is_report_only:
+                with contextlib.suppress(DatabaseDamagedError):
+                    database.report_damage(str(error))
             return CheckPage(0, 1, None)
         return CheckPage(0, 0, f"0:{first_index + SCRUB_PAGE_COUNT}" if has_more_pages else None)
 

@@ -110,7 +110,12 @@ class Restorer:
         known_lost_ids = {replica.id for replica in failed if replica.partner == LOST}
         if lost_ids := [item.id for item in retried if item.partner == LOST and item.id not in known_lost_ids]:
             logger.error("No hub has a copy of these segments, so they are lost: %s", " ".join(lost_ids))
-        await self._replicas.abandon_missing([replica.id for replica in failed if is_obsolete(replica)])
+        obsolete_ids, files = [replica.id for replica in failed if is_obsolete(replica)], self._node.durable_files
+        # The back-off ends with the row, and the holders would request a new one at once.
+        self._surveyor.defer_acquisitions(
+            item for item in obsolete_ids if files.get_creation_error() or not files.is_absent(item)
+        )
+        await self._replicas.abandon_missing(obsolete_ids)
         await self._index.record_attempts(settled=[], unsettled=retried)
 
     async def _try_acquisition(self, replica: Upload) -> bool:
@@ -144,7 +149,7 @@ class Restorer:
             *(
                 acquire_from(link, group[start : start + MAX_SMALL_REPLICA_COUNT])
                 for link, group in by_source.items()
-                if len(group) > 1 and self._replicas.is_accepting
+                if len(group) > 1 and self._replicas.is_accepting and not self._node.durable_files.get_creation_error()
                 for start in range(0, len(group), MAX_SMALL_REPLICA_COUNT)
             )
         )

@@ -148,6 +148,7 @@ class SiteReports:
             for name, item in report.histories.items()
         }
         void.void_cursors = report.committed_cursors  # A separate field, which no release adopts as commits.
+        void.void_generation = report.disk.generation  # A forged one only makes a site accept a misplaced database.
         return replace(void, removed_agents=report.removed_agents, histories=histories)
 
     def list_sites(self) -> list[ReportedSite]:

@@ -9,6 +9,7 @@ from replayhub.hub.replica_index import LOST, UNAVAILABLE, Replica, ReplicaState
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
+from replayhub.node.placement import COPY_COUNT
 from replayhub.transport.messages.admin import CheckPage, CountCopies, VerifyCopies
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.replication import (
@@ -23,6 +24,7 @@ from replayhub.transport.messages.status import ListSegments
 from replayhub.transport.messages.sync import HubState
 from replayhub.transport.service import Principal
 
+DISK_FAULT_RETRY_SECONDS = 10.0
 SURVEY_BATCH_SIZE = 512
 FAILED_ATTEMPT_COUNT = 2  # One failure is often a busy source, and no reason to copy to another hub.
 SURVEY_TIMEOUT_SECONDS = 5.0
@@ -83,6 +85,7 @@ class Surveyor:
         self.offloading_ids: set[str] = set()
         self._node = node
         self._moves = moves
+        self._retry_times: dict[str, float] = {}  # By the IDs whose row was deleted after a disk fault.
         self._replicas = replicas
         self._index = replicas.index
         self._get_state = get_state
@@ -185,9 +188,19 @@ class Surveyor:
         await self._index.schedule_checks(item.id for item in replicas if item.partner == principal.name or item.due)
         return await self._hash_holdings(request)
 
+    def defer_acquisitions(self, segment_ids: Iterable[str]) -> None:
+        """Ignore requests for `segment_ids` for a while, unless they lack copies. The holders repeat them."""
+        self._retry_times = {key: time for key, time in self._retry_times.items() if time > get_time()}
+        self._retry_times.update(dict.fromkeys(segment_ids, get_time() + DISK_FAULT_RETRY_SECONDS))
+
+    def _is_deferred(self, segment_id: str) -> bool:
+        return segment_id in self._retry_times and self._retry_times[segment_id] > get_time()
+
     async def handle_acquire(self, _principal: Principal, request: AcquireReplicas) -> Empty:
         if self._replicas.is_active:
-            await self._index.insert_missing(request.segments, request.copy_count)
+            is_surplus = request.copy_count >= COPY_COUNT
+            segments = [item for item in request.segments if not (is_surplus and self._is_deferred(item.id))]
+            await self._index.insert_missing(segments, request.copy_count)
             self._moves.enqueue_moves(request.deferrable)
             # The requester saw no copy here, so a row that claims one may have lost its file.
             replicas = self._index.get_replicas(upload.id for upload in request.segments + request.deferrable)

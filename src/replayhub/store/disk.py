@@ -154,12 +154,12 @@ class DiskVolume:
         shutil.rmtree(root / "tmp", ignore_errors=True)
         if not (root / "tmp").is_dir():
             (root / "tmp").unlink(missing_ok=True)
-        self._prepare_directory("tmp", 0o2700)
+            (root / "tmp").mkdir(mode=0o700)
         self._shards = {path.name for path in root.glob("??")}
-        for name in (QUARANTINE, *self._shards):
+        for name in ("tmp", QUARANTINE, *self._shards):
             try:
                 # Agents in the node's group can open a file whose ID the site gave them, and can list none.
-                self._prepare_directory(name, 0o2700 if name == QUARANTINE else 0o2710)
+                self._prepare_directory(name, 0o2710 if name in self._shards else 0o2700)
             except OSError as error:  # Operations on its files fail one by one, and a vouch syncs its names again.
                 logger.warning("The directory %s is unusable: %s.", root / name, error.strerror)
         self.device_id = root.stat().st_dev

@@ -31,11 +31,16 @@ class SegmentFiles:
         self._creation_failure: tuple[float, str] | None = None  # The time and error, if the last creation failed.
         self._deletion_failure: tuple[str, str] | None = None  # The ID and error of one file, until its retry succeeds.
 
+    def get_creation_error(self) -> str | None:
+        """Return the error of the last creation of a file, if that failed recently."""
+        failure_time, message = self._creation_failure or (-math.inf, None)
+        return message if get_time() - failure_time < CREATION_FAILURE_LIFETIME_SECONDS else None
+
     def list_faults(self, directory_name: str) -> list[str]:
         """Return a sentence for each kind of write that is failing."""
         faults = []
-        if self._creation_failure and get_time() - self._creation_failure[0] < CREATION_FAILURE_LIFETIME_SECONDS:
-            faults.append(f"It cannot create files in {directory_name}. {self._creation_failure[1]}")
+        if message := self.get_creation_error():
+            faults.append(f"It cannot create files in {directory_name}. {message}")
         if self._deletion_failure:
             segment_id, message = self._deletion_failure
             faults.append(f"It cannot delete {segment_id} in {directory_name}. {message}")

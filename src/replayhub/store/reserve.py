@@ -23,13 +23,17 @@ class ReserveFile:
         """Grow towards RESERVE_BYTES, as far as that leaves HEADROOM_BYTES free."""
         if time.monotonic() < self._next_allocation_time:
             return
-        with contextlib.suppress(OSError), self._path.open("ab") as file:  # Even its creation needs space.
+        with contextlib.suppress(OSError), self._path.open("ab", buffering=0) as file:  # Even its creation needs space.
             size = file.tell()
             added_bytes = min(RESERVE_BYTES - size, shutil.disk_usage(self._path).free - HEADROOM_BYTES)
             try:
                 if added_bytes > 0:
                     os.fchmod(file.fileno(), 0o600)
                     os.posix_fallocate(file.fileno(), size, added_bytes)
+                    if os.fstat(file.fileno()).st_blocks * 512 < size + added_bytes:
+                        # ZFS allocates only written blocks, and compresses them.
+                        file.truncate(size)
+                        file.write(os.urandom(added_bytes))
             except OSError:
                 self._truncate_file(size)  # A failed allocation can keep the blocks that it got.
 

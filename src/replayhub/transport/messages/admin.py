@@ -123,6 +123,7 @@ class ScrubCatalog(Request[CheckPage]):
     """Reads a part of this hub's `catalog.db` from the disk. After a fault, the hub rebuilds its catalog."""
 
     page_token: str | None = None
+    is_report_only: bool = False  # Report a damaged page, and keep the catalog until a query reads that page.
 
 
 class ScrubReplicas(Request[CheckPage]):

@@ -145,6 +145,7 @@ class SiteReport(msgspec.Struct):
     known_agent_names: list[Name] = []  # Set by the hub: the agents of every report that it has stored, void ones too.
     abandoned_adds: Annotated[list[Add], msgspec.Meta(max_length=MAX_ABANDONED_ADD_COUNT)] = []  # No hub had them.
     void_cursors: PortableSets = {}  # Set by the hub: the `committed_cursors` of a void report, which may be forged.
+    void_generation: Count = 0  # Set by the hub: the disk generation of a void report.
 
     @property
     def version(self) -> tuple[int, int]:

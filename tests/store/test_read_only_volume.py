@@ -4,12 +4,9 @@ import errno
 import os
 from unittest.mock import Mock, patch
 
-import pytest
-
 from replayhub.store.disk import DiskVolume
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="Read-only cache: opening the volume stops the start")
 def test_cache_volume_opens_on_a_read_only_file_system(tmp_path):
     DiskVolume(tmp_path, is_durable=False)
     refuse_write = Mock(side_effect=OSError(errno.EROFS, os.strerror(errno.EROFS)))
