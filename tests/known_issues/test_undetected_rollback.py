@@ -67,3 +67,13 @@ def test_hubs_that_restart_together_list_beside_an_unstarted_hub(world):
     world.advance_time(5)
     restart_machines(world, world.hubs[:2])
     world.call_node(world.hubs[0], ListSegments())
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="EH3: a recovery counts an added hub as absent")
+def test_site_recovers_beside_a_dead_and_an_unstarted_hub(world):
+    world.open_agent()
+    world.hubs[2].crash()
+    add_hub(world, "added-1")
+    world.site.replace_disk()
+    restart_machines(world, [world.site])
+    world.site.node.check_ready()
