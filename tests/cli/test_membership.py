@@ -70,6 +70,22 @@ def test_removing_a_dead_hub_ends_the_recovery_of_another(start_network):
     network.hubs[0].wait_until_ready()
 
 
+def test_dead_hub_is_removed_with_assume_no_rollback_after_another_restarts(start_network):
+    network = start_network(3, 0)
+    arguments = ["hub", "remove", "hub-3", "--yes"]
+    assert "needs --dead" in network.run_admin_cli(*arguments, "--assume-no-rollback", expected_exit_code=2).stderr
+    network.hubs[2].kill()
+    network.hubs[0].restart()
+    wait_until(lambda: network.hubs[0].get_status().unanswered_hubs == ["hub-3"])
+    wait_until(lambda: all(any(link.is_up for link in hub.get_status().links) for hub in network.hubs[:2]))
+    refusal = network.run_admin_cli(*arguments, "--dead", expected_exit_code=1).stderr
+    assert "--assume-no-rollback" in refusal
+    assert "--abandon-last-copies" not in refusal
+    network.run_admin_cli(*arguments, "--dead", "--assume-no-rollback")
+    wait_until(lambda: not network.hubs[0].get_status().unanswered_hubs)
+    network.run_admin_cli("list", "--hub", "hub-1")
+
+
 def test_check_stop_refuses_the_last_running_holder(start_network):
     network = start_network(3, 1)
     (segment_id,) = publish_saved(network.open_agent("writer"))
