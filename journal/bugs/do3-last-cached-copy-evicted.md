@@ -5,8 +5,14 @@
   evicted the cached file.
 - **Cause:** eviction treated every cached file as replaceable. A hub's cache had the same fault.
 - **Fix:** a site exempts the segments that a hub lists as unavailable, and keeps exempting lost ones while that hub is
-  unreachable. A hub exempts those of its missing replicas that no other hub is known to hold. A node can still evict a
-  copy before it learns of the loss, and a restarted site must learn of it again.
+  unreachable. A hub exempts those of its missing replicas that no other hub is known to hold. A site stores the lost
+  IDs that it has cached, because it forgot them at a restart and evicted them before it reached a hub.
 - **Test:** `tests/simulation/test_last_cached_copy.py`.
 - **Cost:** until the hubs store them or they are pruned, these files leave less space for downloads, and on a full disk
   for publications.
+
+## Given up
+
+A node can evict a copy before it learns of the loss. No bounded cache can avoid that: both replicas can be lost unnoticed,
+or between a hub's confirmation and the eviction, and the node's state is then the same as without the loss. That takes two
+simultaneous losses, which P2 excludes. `tests/known_issues/test_repair_faults.py` shows it.

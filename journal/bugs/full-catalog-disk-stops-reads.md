@@ -8,6 +8,6 @@
 - **Fix:** a hub whose only fault is a full catalog disk sends segments to sites, which check hashes and prunes themselves.
   For a listed segment, a site tries the hubs that answer but refuse to sync after all others.
 - **Test:** `tests/simulation/test_stalled_catalog.py`.
-- **Cost:** like a cut-off hub, it serves a site whose revocation it could not store, and a site that reaches no other hub
-  can read a segment whose prune neither has stored. Listings and an operator's reads stay refused, because they depend
+- **Cost:** it served reads against records that it could not store, until a [later fix](full-catalog-reads.md).
+  Listings and an operator's reads stay refused, because they depend
   on this hub's catalog alone. A site that can sync with no hub downloads on demand, without prefetch.

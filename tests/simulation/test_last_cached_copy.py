@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.known_issues.test_offline_site import restart_site
 from tests.simulation.disk import Inode, SimulatedFile
 from tests.simulation.test_disk_errors import raise_disk_error
 
@@ -52,3 +53,20 @@ def test_hub_keeps_its_cached_copy_until_a_replica_is_stored(world, monkeypatch,
         world.run_coroutine(hub.node.cache.reclaim_space(0), hub)
     world.advance_time(120)
     assert len(world.list_holders(segment_id)) >= 2
+
+
+def test_site_keeps_the_last_copy_after_an_offline_restart(world, monkeypatch):
+    [segment_id] = world.add_segments(1)
+    monkeypatch.setattr(SimulatedFile, "publish", raise_disk_error)
+    for hub in world.list_holders(segment_id):
+        del hub.disk.durable.names[segment_id]
+        world.run_coroutine(hub.node.verify_durable_file(segment_id), hub)
+    world.run_coroutine(world.wait_until(lambda: segment_id in world.site.node.lost_segments))
+    world.advance_time(1)
+    world.partition_machines([world.site])
+    restart_site(world)
+    world.advance_time(5)
+    cache = world.site.node.cache
+    cache.get_capacity_bytes = lambda: 0
+    world.run_coroutine(cache.reclaim_space(0), world.site)
+    assert segment_id in cache

@@ -5,6 +5,7 @@ import asyncio
 import apsw
 import pytest
 
+from replayhub.catalog.settings import SiteAccess
 from replayhub.errors import UnavailableError
 from replayhub.transport.messages.status import ListSegments
 from tests.harness.scripted_world import list_segment_ids
@@ -68,3 +69,35 @@ def test_site_reads_a_segment_whose_holders_both_have_a_full_catalog_disk(world,
 
     world.run_coroutine(clear_cache(), world.site)
     assert [segment.id for segment in agent.pull()] == [live_id]
+
+
+@pytest.mark.parametrize("change", ["prune", "prune_after_a_full_batch", "suspension"])
+def test_hub_sends_no_segment_against_a_record_that_it_cannot_store(world, monkeypatch, change):
+    [segment_id] = world.add_segments(1)
+    world.advance_time(10)
+    hub = world.list_holders(segment_id)[0]
+    peer = next(other for other in world.hubs if other is not hub)
+
+    async def read_segment():
+        async with world.site.node.links.get_link(hub.name).channel.get_segment(segment_id) as download:
+            return b"".join([bytes(chunk) async for chunk in download.chunks])
+
+    async def raise_full_error(_function):
+        raise apsw.FullError("The simulated disk is full.")
+
+    monkeypatch.setattr(hub.node.database.runner, "_run_blocking", raise_full_error)
+    world.run_coroutine(world.prune_segments(peer, ["ab" * 32]))
+    world.advance_time(40)
+    assert world.run_coroutine(read_segment(), world.site)
+    if change == "suspension":
+        world.run_coroutine(
+            peer.node.author.publish_settings([SiteAccess(name=world.site.name, state="suspended")], "test", ""), peer
+        )
+    else:
+        if change == "prune_after_a_full_batch":
+            world.run_coroutine(world.prune_segments(peer, [f"{index:064x}" for index in range(200)]))
+        world.run_coroutine(world.prune_segments(peer, [segment_id]))
+    world.advance_time(5)
+
+    with pytest.raises(UnavailableError, match="could not store"):
+        world.run_coroutine(read_segment(), world.site)

@@ -21,7 +21,7 @@ from replayhub.catalog.view import CatalogView, Totals
 class Catalog(CatalogView):
     def __init__(self, database: Database, initial_settings: Iterable[Setting] = ()) -> None:
         super().__init__(database, initial_settings)
-        self.merge_monitor = MergeMonitor()
+        self.merge_monitor = MergeMonitor(self.vector)
         # Listeners maintain derived state in the transaction in which records take effect. They must be idempotent.
         self.add_listeners: list[Callable[[Transaction, list[Add]], None]] = []
         self.prune_listeners: list[Callable[[Transaction, list[str]], None]] = []
@@ -86,7 +86,7 @@ class Catalog(CatalogView):
         for run in runs:
             validate_run(run)
         if any(run.last_sequence > self.vector.heads.get(run.stream, 0) for run in runs):
-            with self.merge_monitor.observe_merge():
+            with self.merge_monitor.observe_merge(runs):
                 await self.database.write(write_records)
 
     async def restore_records(self, bodies: rows.Bodies) -> None:

@@ -306,6 +306,12 @@ class Hub(Node):
         if principal.role == "operator":  # A site asks only for what its own catalog lists.
             self.check_disk_confirmed()
         await self.sync.check_peer_access(principal)
+        peer_heads = (link.heads for link in self.links if link.heads)
+        if not is_peer and self.catalog.merge_monitor.may_forbid_read(principal.name, segment_id, peer_heads):
+            raise UnavailableError(
+                f"{self.name} could not store a prune or a change of access that may forbid this read, "
+                "because the disk of its catalog is full. Use another hub."
+            )
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
         opening = self.open_segment_file(segment_id, may_fetch=not is_peer, may_relay=principal.role == "site")

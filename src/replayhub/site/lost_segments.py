@@ -5,7 +5,8 @@ import contextlib
 
 from replayhub.concurrency import Signal
 from replayhub.errors import ReplayHubError
-from replayhub.node.links import HubLink, HubLinks
+from replayhub.node.base import Node
+from replayhub.node.links import HubLink
 from replayhub.transport.messages.replication import UNAVAILABLE_IDS_PER_SECOND, ListUnavailableSegments
 
 MIN_REFRESH_SECONDS = 0.5
@@ -18,12 +19,15 @@ RETRY_SECONDS = 2.0
 class LostSegments:
     """Contains the IDs that a hub reports as lost. That only schedules work, and never changes a cursor."""
 
-    def __init__(self, links: HubLinks) -> None:
+    def __init__(self, node: Node) -> None:
         self.changed = Signal()
         self.removal_count = 0  # It rises whenever an ID may have ceased to be lost.
-        self._links = links
+        self._links = node.links
+        self._database = node.database
+        self._cache = node.cache
         self._lists: dict[HubLink, dict[str, bool]] = {}  # For each unavailable ID, whether it is lost.
-        self._outage_lost_ids: dict[HubLink, set[str]] = {}  # The last known lost IDs of each unreachable hub.
+        # The last known lost IDs of each unreachable hub. R5: the cache must know them before its first eviction.
+        self._outage_lost_ids = {link: ids for link in self._links if (ids := self._read_stored_ids(link))}
 
     def __contains__(self, segment_id: str) -> bool:
         return any(segments.get(segment_id) for segments in self._lists.values())
@@ -41,11 +45,12 @@ class LostSegments:
         return [segment_id for segments in self._lists.values() for segment_id in segments]
 
     async def follow_hub(self, link: HubLink) -> None:
-        counts = 0, 0
+        counts, stored_ids = (0, 0), self._read_stored_ids(link)
         try:
             while True:
                 previous_counts, counts = counts, self._get_counts(link)
                 await self._refresh_list(link)
+                stored_ids = await self._store_cached_ids(link, stored_ids)
                 # A hub's cached pages can be older than its counts, so only a second fetch makes the list stable.
                 await self._wait_until_outdated(link, counts, is_stable=counts == previous_counts)
                 await asyncio.sleep(MIN_REFRESH_SECONDS)
@@ -53,6 +58,21 @@ class LostSegments:
             self._lists.pop(link, None)
             self._outage_lost_ids.pop(link, None)
             self.removal_count += 1
+
+    def _read_stored_ids(self, link: HubLink) -> set[str]:
+        return set(self._database.get_value(f"lost_ids/{link.name}", list[str]) or ())
+
+    async def _store_cached_ids(self, link: HubLink, stored_ids: set[str]) -> set[str]:
+        """Store the lost IDs of `link` that are cached, for the next process. Return the IDs that are stored now."""
+        lost_ids = {segment_id for segment_id, is_lost in self._lists[link].items() if is_lost}
+        lost_ids |= self._outage_lost_ids.get(link, set())
+        # After a start, the cache may not have indexed the file of a stored ID yet.
+        cached_ids = {segment_id for segment_id in lost_ids if segment_id in stored_ids or segment_id in self._cache}
+        if cached_ids != stored_ids:
+            with contextlib.suppress(ReplayHubError):  # On a full disk, the next refresh tries again.
+                await self._database.set_value(f"lost_ids/{link.name}", sorted(cached_ids))
+                return cached_ids
+        return stored_ids
 
     def _find_source(self, link: HubLink) -> tuple[HubLink, tuple[int, int]] | None:
         """Return a hub that serves the list of `link`, and the numbers of unavailable and of lost IDs in that list."""

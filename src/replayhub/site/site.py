@@ -66,7 +66,7 @@ class Site(Node):
         super().__init__(environment, options.name, options.initial_hubs)
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
-        self.lost_segments = LostSegments(self.links)
+        self.lost_segments = LostSegments(self)
         self.outbox = Outbox(self, options.outbox_bytes)
         self.agent_tokens = AgentTokens(self, options.agent_token_hash)
         self.egress = Egress(self, self.outbox)
