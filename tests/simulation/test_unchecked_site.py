@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from replayhub.errors import AuthenticationError
+from replayhub.errors import AuthenticationError, UnavailableError
 from replayhub.transport.tokens import hash_token
 from tests.harness import create_arrays, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
@@ -112,16 +112,15 @@ def test_rollback_that_no_hub_detects_does_not_fence_the_only_process(world):
     assert not [segment for segment in agent.pull() if not segment.redelivered]
 
 
-def test_dataset_yields_batches_of_its_sample_after_an_offline_restart(world):
+def test_dataset_yields_no_pruned_rows_before_the_rollback_check(world):
     pytest.importorskip("torch")
     from replayhub.adapters.torch import ReplayDataset
 
-    world.add_segments(1)
+    segment_ids = world.add_segments(1)
     batches = iter(ReplayDataset(world.open_agent(timeout=10).create_reader(), batch_size=1, batch_count=2))
     next(batches)
-    world.partition_machines([world.site])
-    world.site.crash()
-    world.site.start()
-    world.run_coroutine(world.wait_until(lambda: world.site.node))
-    tasks, _tensors = next(batches)
-    assert tasks == ["liver"]
+    world.site.take_backup()
+    world.apply_prune(segment_ids)
+    world.roll_back_site(offline_seconds=60)
+    with pytest.raises(UnavailableError):
+        next(batches)

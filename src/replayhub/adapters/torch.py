@@ -84,7 +84,7 @@ class ReplayDataset(IterableDataset[Batch]):
                     f"{segment} has the columns {schema}, but {segments[0]} has {schemas[0]}. "
                     "Select with tasks=, or reject() one of them."
                 )
-        while not self._reader.find_excluded((segment.id for segment in segments), may_be_incomplete=True):
+        while not self._reader.find_excluded(segment.id for segment in segments):
             row_counts = generator.multinomial(self._batch_size, np.full(len(segments), 1 / len(segments)))
             selections = [
                 (table, generator.integers(segment.row_count, size=row_count))
