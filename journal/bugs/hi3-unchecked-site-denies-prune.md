@@ -9,12 +9,12 @@
 - **Failed attempt:** `remove_pruned` waited too, so an offline learner kept segments whose prune the site had stored
   (`test_prunes_are_removed_after_an_offline_restart`). It now removes what the disk records. After a rollback, its first
   call after the recovery removes the rest.
-- **Second fix:** `ReplayDataset` waited before each batch, even of segments that it had loaded. It now asks as
-  `remove_pruned` does (`test_dataset_yields_batches_of_its_sample_after_an_offline_restart`). If a prune and a rollback
-  both fall between two batches, it yields that sample's rows until the recovery.
+- **Undone:** `ReplayDataset` waits before each batch, even of segments that it has loaded. When it asked as
+  `remove_pruned` does, a prune and a rollback between two batches made it yield pruned rows, which is worse than the wait
+  (`test_dataset_yields_no_pruned_rows_before_the_rollback_check`).
 
 ## Given up
 
-`flush`, and a new sample, at a site that restarted offline. Its disk may be a snapshot that lacks a queued publication or
+`flush`, samples and batches at a site that restarted offline. Its disk may be a snapshot that lacks a queued publication or
 a prune, and nothing on it shows that. An answer would be wrong in that case, so they wait. See
 `tests/known_issues/test_offline_site.py`.
