@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -94,31 +95,26 @@ def test_repair_does_not_take_a_hub_above_its_cap(hub_options):
     run_script(run_scenario, hub_count=4)
 
 
-ABOVE_TRANSIT_SPACE = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="RT14: a segment above a tenth of a cap may not fit below the limit"
-)
-
-
 @pytest.mark.parametrize(
     "sizes",
     [
         [9900] * 12,
         [9700] * 8 + [1500] + [9700] * 12,
         [15_000] * 9,
-        pytest.param([40_000] * 4, marks=ABOVE_TRANSIT_SPACE),
-        pytest.param([2000] * 42 + [30_000], marks=ABOVE_TRANSIT_SPACE),
+        [40_000] * 4,
+        [2000] * 42 + [30_000],
     ],
 )
 def test_segments_that_exceed_the_transit_space_are_saved(sizes):
     async def run_scenario(world):
         for index, size in enumerate(sizes):
             await upload_until_saved(world, create_sized_upload(world, index, size))
+        await world.wait_until_settled()  # No hub stays above its cap.
         assert world.oracle.pruned_ids
 
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
 
 
-@ABOVE_TRANSIT_SPACE
 def test_upload_above_the_limit_does_not_block_a_smaller_one():
     async def run_scenario(world):
         await upload_until_saved(world, create_sized_upload(world, 0, 80_000))
@@ -182,11 +178,11 @@ def test_upload_that_no_second_hub_can_store_prunes_nothing(hub_options):
     run_script(run_scenario, hub_count=4)
 
 
-def test_upload_that_no_prune_would_admit_prunes_nothing_within_the_tolerance():
+def test_upload_above_the_limit_prunes_nothing_within_the_tolerance():
     async def run_scenario(world):
         segment_ids = await world.save_segments(92_200 // world.create_upload(0).size)
         with pytest.raises(TimeoutError):
-            await upload_until_saved(world, create_sized_upload(world, 0, 20_000))
+            await upload_until_saved(world, create_sized_upload(world, 0, 91_000))
         assert list_segment_ids(world.hubs[0]) == set(segment_ids)
 
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
@@ -207,7 +203,6 @@ def test_abandoned_upload_prunes_nothing_within_the_tolerance(delays_seconds):
     assert run_script(run_scenario, hub_count=2, storage_cap=100_000)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="RM2: below the limit, only one hub has space for a copy.")
 def test_full_network_saves_large_segments_while_a_hub_is_down():
     async def run_scenario(world):
         await asyncio.sleep(10)
@@ -230,7 +225,6 @@ def test_repeated_upload_needs_no_space_under_the_cap():
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="DH4: unlisted replicas fill both hubs' transit space.")
 def test_interrupted_uploads_that_fill_the_transit_space_are_completed():
     async def run_scenario(world):
         uploads = [create_sized_upload(world, index, 5450) for index in range(18)]
@@ -245,8 +239,6 @@ def test_interrupted_uploads_that_fill_the_transit_space_are_completed():
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="RM2: below the limit, only one hub has space for a copy.")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RM1: the prune precedes the retry's transfer.")
 def test_interrupted_retry_prunes_nothing_within_the_tolerance():
     async def send_truncated_body():
         yield b"\0"
@@ -263,3 +255,59 @@ def test_interrupted_retry_prunes_nothing_within_the_tolerance():
         return world.oracle.pruned_ids
 
     assert not run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+@pytest.mark.parametrize(("saved_count", "single_count", "size"), [(16, 1, 5450), (21, 2, 4000), (3, 3, 16_000)])
+def test_single_copies_that_fill_both_hubs_are_listed_without_their_sender(saved_count, single_count, size):
+    async def run_scenario(world):
+        uploads = (create_sized_upload(world, index, size) for index in range(100))
+        for _ in range(saved_count):
+            await upload_until_saved(world, next(uploads))
+        world.partition_machines(world.hubs[:1])
+        for hub in world.hubs * single_count:
+            upload = msgspec.structs.replace(next(uploads), site="site-0")
+            await hub.process.start_task(hub.node.uploads.store_second_copy(upload, world.read_chunks(upload)))
+        world.network.dropped_pairs.clear()
+        await world.wait_until_settled()
+        await save_at_site(world, world.sites[0], 3)
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+def test_upload_that_the_second_hub_refuses_leaves_no_copy_above_the_cap():
+    async def refuse_second_copy(_upload, _chunks):
+        await asyncio.sleep(1)
+        raise StorageFullError("The disk is full.")
+
+    async def run_scenario(world):
+        await world.save_segments(90)
+        world.hubs[1].node.uploads.store_second_copy = refuse_second_copy
+        upload = create_sized_upload(world, 0, 30_000)
+        with pytest.raises(TimeoutError):
+            await upload_until_saved(world, upload)
+        assert not world.list_holders(upload.id)
+        assert not world.oracle.pruned_ids
+
+    run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+@pytest.mark.parametrize(("hub_count", "down_count", "max_bytes"), [(2, 0, 62_500), (4, 2, 50_000)])
+def test_backlog_exceeds_a_cap_by_at_most_one_segment_and_only_if_a_prune_can_follow(hub_count, down_count, max_bytes):
+    async def run_scenario(world):
+        await asyncio.sleep(10)
+        for hub in world.hubs[hub_count - down_count :]:
+            hub.crash()
+        await asyncio.sleep(10)
+        usages = []
+        for hub in world.hubs[:2]:
+            check_step = hub.process.after_step
+            hub.process.after_step = lambda hub=hub, check_step=check_step: (
+                check_step(),
+                usages.append(hub.node.replicas.index.get_stored_bytes()),
+            )
+        uploads = [create_sized_upload(world, index, 12_000) for index in range(8)]
+        await asyncio.gather(*(upload_until_saved(world, upload) for upload in uploads), return_exceptions=True)
+        assert len(world.oracle.saved_ids) == (4 if down_count else 8)
+        assert max(usages) <= max_bytes
+
+    run_script(run_scenario, hub_count=hub_count, storage_cap=50_000)

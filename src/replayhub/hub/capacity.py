@@ -37,16 +37,11 @@ def compute_limit(caps: Caps) -> float:
     return (1 - TRANSIT_FRACTION) * max(compute_storable_bytes(sizes), sizes[-1]) if sizes else 0
 
 
-def compute_excess(totals: Totals, limit_bytes: float, *, has_tolerance: bool = True) -> int:
-    """Return the bytes to prune: those above `limit_bytes`, once they exceed its tolerance, if it `has_tolerance`."""
+def compute_excess(totals: Totals, limit_bytes: float) -> int:
+    """Return the bytes to prune: those above `limit_bytes`, once they exceed its tolerance."""
     # R10: no hub of an earlier release tolerated a larger fraction of its own limit, so an upgrade finds no excess.
-    tolerance_bytes = limit_bytes * TOLERANCE_FRACTION if has_tolerance else 0
+    tolerance_bytes = limit_bytes * TOLERANCE_FRACTION
     return math.ceil(totals.live_bytes - limit_bytes) if totals.live_bytes > limit_bytes + tolerance_bytes else 0
-
-
-def estimate_freed_bytes(totals: Totals, limit_bytes: float) -> float:
-    """Return the bytes that a prune down to `limit_bytes` may free. It removes whole segments."""
-    return totals.live_bytes - limit_bytes + totals.live_bytes / max(1, totals.live_count)
 
 
 def compute_drain_excess(totals: Totals, hub_sizes: Iterable[float]) -> int:

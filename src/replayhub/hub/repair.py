@@ -16,7 +16,7 @@ from replayhub.hub.topology import Topology
 from replayhub.hub.upload_completion import UploadCompleter
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
-from replayhub.node.placement import COPY_COUNT
+from replayhub.node.placement import COPY_COUNT, get_cap_bytes
 from replayhub.store.small_segments import MAX_SMALL_SEGMENT_BYTES
 from replayhub.transport.messages.replication import AcquireReplicas, ReportSettled
 
@@ -94,7 +94,8 @@ class Repairer:
             if is_listed or replica.id in self._completer.blocked:
                 self._evictor.set_vouchers(replica.id, plan.vouchers)
             if not is_listed and self._node.is_ready:  # Before that, a missing add has probably yet to arrive.
-                self._completer.enqueue_if_overdue(replica, holders - {own_name})
+                full_links = [] if accepting - {own_name} else self._list_capped_links()
+                self._completer.enqueue_if_overdue(replica, holders - {own_name}, full_links)
             outcome = settled if plan.is_settled and is_listed else unsettled
             outcome.append(self._update_partner(replica, ranking, survey))
         await self._surveyor.request_acquisitions((name, request) for (name, _), request in requests.items())
@@ -102,6 +103,10 @@ class Repairer:
         # A report reschedules a row that is being checked. Reporting that row too would livelock its two holders.
         settled_ids = [item.id for item in self._index.get_replicas(item.id for item in settled) if item.due is None]
         await gather_all(*(self._report_settled(link, settled_ids, survey) for link in self._node.links))
+
+    def _list_capped_links(self) -> list[HubLink]:
+        settings = self._node.catalog.settings
+        return [link for link in self._node.links.list_reachable() if get_cap_bytes(settings, link.name)]
 
     def _update_partner(self, replica: Replica, ranking: list[str], survey: Survey) -> Replica:
         for name in ranking:

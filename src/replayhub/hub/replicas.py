@@ -11,12 +11,13 @@ from replayhub.catalog.view import CatalogDamagedError
 from replayhub.concurrency import KeyedLock, gather_all, get_time
 from replayhub.errors import InvalidRequestError, ReplayHubError, StorageFullError, UnavailableError
 from replayhub.hub.abandoned_files import AbandonedFiles
+from replayhub.hub.cap_overrun import is_overrun_allowed
 from replayhub.hub.replica_index import Replica, ReplicaIndex, ReplicaState
 from replayhub.node.base import Node
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES, DownloadDestination
 from replayhub.segment.header import SegmentHeader, validate_size
 from replayhub.store import small_segments
-from replayhub.store.chunks import create_chunk_reader
+from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.messages.base import Upload
@@ -37,6 +38,7 @@ class ReplicaStore:
         self._locks = KeyedLock()
         self._storage_cap = storage_cap
         self._reserved_bytes = 0
+        self._is_overrun_reserved = False
         self._last_requested_bytes = 1
         self._last_request_time = 0.0
         self._eviction_marks: dict[str, int] = {}  # Nonces by segment ID. In memory only, so a restart voids them.
@@ -53,7 +55,9 @@ class ReplicaStore:
         # The size expires, because a hub that is not accepting gets no smaller request that would replace it.
         is_recent = get_time() - self._last_request_time < REQUEST_SIZE_LIFETIME_SECONDS
         expected_bytes = min(self._last_requested_bytes, TYPICAL_SEGMENT_BYTES) if is_recent else 1
-        return self.is_active and self.get_spare_bytes() >= expected_bytes
+        if not self.is_active or self.get_spare_bytes() <= 0:
+            return False
+        return self.get_spare_bytes() >= expected_bytes or self._may_exceed_cap(expected_bytes)
 
     @property
     def is_empty(self) -> bool:
@@ -73,41 +77,60 @@ class ReplicaStore:
             return None
         return self._storage_cap - self.index.get_stored_bytes() - self._reserved_bytes
 
-    def get_spare_bytes(self, replaced_bytes: int = 0) -> int:
+    def _get_spare_disk_bytes(self) -> int:
         cache = self._node.cache
-        disk_bytes = self._files.get_spare_bytes() + (cache.used_bytes if cache.shares_disk else 0)
-        cap_bytes = self.get_bytes_under_cap()
+        return self._files.get_spare_bytes() + (cache.used_bytes if cache.shares_disk else 0)
+
+    def get_spare_bytes(self, replaced_bytes: int = 0) -> int:
+        disk_bytes, cap_bytes = self._get_spare_disk_bytes(), self.get_bytes_under_cap()
         return disk_bytes if cap_bytes is None else min(disk_bytes, cap_bytes + replaced_bytes)
 
-    def _check_space(self, size: int, replaced_bytes: int = 0) -> None:
+    def _may_exceed_cap(self, size: int) -> bool:
+        if self._storage_cap is None or self._is_overrun_reserved or size > self._get_spare_disk_bytes():
+            return False
+        return is_overrun_allowed(self._node, self._storage_cap, size)
+
+    def can_store_only_above_cap(self, upload: Upload) -> bool:
+        """Return whether `upload` may exceed the cap, and would not fit even if all transfers in progress failed."""
+        spare_bytes = self.get_spare_bytes(self._get_replaced_bytes(upload.id) + self._reserved_bytes)
+        return upload.size > spare_bytes and self._may_exceed_cap(upload.size)
+
+    def _get_replaced_bytes(self, segment_id: str) -> int:
+        """A sender that missed the response repeats the upload, which replaces the file that the cap counts already."""
+        return sum(row.size for row in self.index.get_replicas([segment_id]) if row.state == ReplicaState.HELD)
+
+    def _check_space(self, size: int, replaced_bytes: int = 0, *, is_overrun: bool = False) -> None:
         self._check_active()
         self._last_requested_bytes, self._last_request_time = size, get_time()
-        if size > self.get_spare_bytes(replaced_bytes):
+        if not (self._may_exceed_cap(size) if is_overrun else size <= self.get_spare_bytes(replaced_bytes)):
             # R10: a full hub refuses. It never prunes to admit a transfer.
             raise StorageFullError(f"Hub {self._node.name} has no space for {size} bytes on its disk or under its cap.")
 
     @contextlib.asynccontextmanager
-    async def _reserve_space(self, size: int, replaced_bytes: int = 0) -> AsyncIterator[None]:
-        self._check_space(size, replaced_bytes)
+    async def _reserve_space(
+        self, size: int, replaced_bytes: int = 0, *, is_overrun: bool = False
+    ) -> AsyncIterator[None]:
+        self._check_space(size, replaced_bytes, is_overrun=is_overrun)
         self._reserved_bytes += size
+        self._is_overrun_reserved |= is_overrun
         try:
             await self._node.cache.reclaim_space(0, extra_disk_bytes=size)
             yield
         finally:
             self._reserved_bytes -= size
+            if is_overrun:
+                self._is_overrun_reserved = False
 
     def _check_active(self) -> None:
         if not self.is_active:
             raise UnavailableError(f"Hub {self._node.name} is leaving, and accepts no replicas.")
 
     @contextlib.asynccontextmanager
-    async def create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
+    async def create_incoming(self, upload: Upload, *, is_overrun: bool = False) -> AsyncIterator[IncomingSegment]:
         validate_size(upload.size)
         self._node.catalog.check_not_pruned(upload.id)
-        # A sender that missed the response repeats the upload, which replaces the file that the cap counts already.
-        replaced_bytes = sum(row.size for row in self.index.get_replicas([upload.id]) if row.state == ReplicaState.HELD)
         async with (
-            self._reserve_space(upload.size, replaced_bytes),
+            self._reserve_space(upload.size, self._get_replaced_bytes(upload.id), is_overrun=is_overrun),
             self._files.create_incoming(upload.id, upload.size) as incoming,
         ):
             yield incoming
@@ -119,9 +142,9 @@ class ReplicaStore:
         repairs damage.
         """
         await incoming.receive(chunks)
-        await self._publish_replica(incoming, upload)
+        await self.publish_replica(incoming, upload)
 
-    async def _publish_replica(self, incoming: IncomingSegment, upload: Upload) -> None:
+    async def publish_replica(self, incoming: IncomingSegment, upload: Upload) -> None:
         # If the rename fails, the row must not make an older, unusable file of that name count as a copy.
         async with self._node.verify_on_disk_error(upload.id), self._locks.hold(upload.id):
             self._node.catalog.check_not_pruned(upload.id)  # R8
@@ -160,6 +183,13 @@ class ReplicaStore:
         for segment_id in segment_ids:
             self._eviction_marks.pop(segment_id, None)
 
+    @contextlib.contextmanager
+    def open_replica(self, segment_id: str) -> Iterator[ChunkReader]:
+        if (file := self._volume.open_file(segment_id)) is None:
+            raise UnavailableError(f"The replica of {segment_id} is missing.")
+        with contextlib.closing(file):
+            yield create_chunk_reader(file, self._files.run_blocking, UPLOAD_CHUNK_BYTES)
+
     async def read_small_replicas(self, segment_ids: list[str]) -> dict[str, bytes]:
         """Return the verified contents of those of `segment_ids` that have a small, intact file."""
         return await self._files.run_blocking(lambda: small_segments.read_intact(self._volume, segment_ids))
@@ -179,7 +209,7 @@ class ReplicaStore:
         self._check_space(replica.size)
         destination = DownloadDestination(
             lambda size: self.create_incoming(msgspec.structs.replace(replica, size=size)),
-            lambda incoming: self._publish_replica(incoming, msgspec.structs.replace(replica, size=incoming.size)),
+            lambda incoming: self.publish_replica(incoming, msgspec.structs.replace(replica, size=incoming.size)),
         )
         await self._node.fetcher.wait_for_download(replica.id)
         if self._should_prefer_download(replica):

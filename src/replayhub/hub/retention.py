@@ -96,21 +96,14 @@ class Retention:
         if capacity.compute_prune_limit(self._catalog.settings) == math.inf:
             return False  # Without a limit, the index is not built.
         async with self._index.hold_current() as totals:
-            return self._compute_excess(totals, has_tolerance=self._has_tolerance(totals)) > 0
+            return self._compute_excess(totals) > 0
 
-    def _has_tolerance(self, totals: Totals) -> bool:
-        """The tolerance occupies transit space, so it does not apply while that keeps a refused upload out."""
-        # R10: the upload itself never counts, so only saved segments above the limit are pruned.
-        limit_bytes = capacity.compute_prune_limit(self._catalog.settings)
-        return not self._uploads.can_admit_refused(capacity.estimate_freed_bytes(totals, limit_bytes))
-
-    def _compute_excess(self, totals: Totals, *, has_tolerance: bool) -> int:
+    def _compute_excess(self, totals: Totals) -> int:
         # R10: a pending prune has not reduced `totals` yet, so a second one would remove the same excess twice. An
         # unpublished cap may be about to raise the limit.
         if Kind.PRUNE in map(get_kind, self._catalog.pending_heads) or not self.caps.is_published():
             return 0
-        limit_bytes = capacity.compute_prune_limit(self._catalog.settings)
-        return capacity.compute_excess(totals, limit_bytes, has_tolerance=has_tolerance)
+        return capacity.compute_excess(totals, capacity.compute_prune_limit(self._catalog.settings))
 
     def _hash_prune_vector(self) -> str:
         return blake3(msgspec.msgpack.encode(sorted(self._catalog.get_heads(Kind.PRUNE).items()))).hexdigest()
@@ -153,8 +146,7 @@ class Retention:
             return None
         ballot, accepted_ids = prepared
         async with self._index.hold_current() as totals:
-            vector_hash, has_tolerance = self._hash_prune_vector(), self._has_tolerance(totals)
-            excess_bytes = self._compute_excess(totals, has_tolerance=has_tolerance)
+            vector_hash, excess_bytes = self._hash_prune_vector(), self._compute_excess(totals)
             # R10: a hub that is cut off may have pruned `accepted_ids`, so they precede any other victim.
             known = self._catalog.look_up(accepted_ids)
             victim_ids = [segment_id for segment_id in accepted_ids if segment_id not in known.prunes]
@@ -162,7 +154,7 @@ class Retention:
                 positions = await select_victims(self._index, learned, excess_bytes, capacity.EFFICIENT_PRUNE_SIZE)
                 adds = self._catalog.read_adds(positions)
                 victim_ids += [adds[position].id for position in positions if position in adds]
-        return AcceptCapPrune(ballot, victim_ids, vector_hash, has_tolerance)
+        return AcceptCapPrune(ballot, victim_ids, vector_hash)
 
     async def _accept_proposal(self, proposal: AcceptCapPrune) -> list[Add]:
         """Vote for `proposal` if it removes an excess, and return the victims that this hub confirms."""
@@ -176,7 +168,7 @@ class Retention:
         async with self._index.hold_current() as totals:
             if proposal.prune_vector_hash != self._hash_prune_vector() or not self._node.is_ready:
                 return []
-            victims, excess_bytes = [], self._compute_excess(totals, has_tolerance=proposal.has_tolerance)
+            victims, excess_bytes = [], self._compute_excess(totals)
             live = self._catalog.look_up(proposal.ids).adds
             for adds in filter(None, map(live.get, proposal.ids)):
                 if excess_bytes > 0:

@@ -1,14 +1,13 @@
 """The two-hub upload (P1, R4)."""
 
-import asyncio
 import contextlib
+import math
 from collections.abc import AsyncIterable, AsyncIterator
 
 import msgspec
 
 from replayhub.concurrency import gather_all, get_time
 from replayhub.errors import StorageFullError, UnavailableError
-from replayhub.hub import capacity
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.moves import MoveQueue
 from replayhub.hub.replicas import ReplicaStore
@@ -25,8 +24,6 @@ from replayhub.transport.messages.base import Upload, UploadResult
 REFUSAL_LIFETIME_SECONDS = 60.0
 MIN_RETRY_INTERVAL_SECONDS = 2.0  # One attempt can reach a hub twice: from the site, and as a second copy.
 MAX_REFUSAL_COUNT = 1024
-PRUNE_TIMEOUT_SECONDS = 10.0
-PRUNE_POLL_SECONDS = 0.5
 
 
 class UploadReceiver:
@@ -46,13 +43,11 @@ class UploadReceiver:
         known = self._node.catalog.look_up([self._refusal[0].id])
         return None if known.adds or known.prunes else self._refusal[0]
 
-    def can_admit_refused(self, freed_bytes: float) -> bool:
-        """Return whether a sender retries a refused upload that would fit under the cap with `freed_bytes` more."""
-        if self._refusal is None or self.get_refused_upload() is None:
-            return False
-        upload, refusal_time = self._refusal
-        is_retry = refusal_time - self._first_refusal_times[upload.id] >= MIN_RETRY_INTERVAL_SECONDS
-        return is_retry and upload.size <= (self._replicas.get_bytes_under_cap() or 0) + freed_bytes
+    def _is_overrun(self, upload: Upload) -> bool:
+        """Only a retry may exceed the cap, because its sender has found no two hubs with space."""
+        first_refusal_time = self._first_refusal_times.get(upload.id, math.inf)
+        is_retry = get_time() - first_refusal_time >= MIN_RETRY_INTERVAL_SECONDS
+        return is_retry and self._replicas.can_store_only_above_cap(upload)
 
     def _record_refusal(self, upload: Upload) -> None:
         """Record `upload` if it exceeds the space under the cap, but not the whole cap."""
@@ -67,11 +62,14 @@ class UploadReceiver:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
         if upload.agent == REPAIR_AGENT:
             upload = self._attribute_repair(upload)
-        async with self._create_incoming(upload) as incoming:
+        is_overrun = self._is_overrun(upload)
+        async with self._create_incoming(upload, is_overrun=is_overrun) as incoming:
             if not self._list_peers(upload):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
-            local_write = self._replicas.store_replica(incoming, upload, chunks)
-            await gather_all(local_write, self._forward_segment(incoming, upload))
+            write = incoming.receive(chunks) if is_overrun else self._replicas.store_replica(incoming, upload, chunks)
+            await gather_all(write, self._forward_segment(incoming, upload))
+            if is_overrun:  # Only now, because no prune would remove a single, unlisted copy above the cap.
+                await self._replicas.publish_replica(incoming, upload)
         # R4: both hubs have verified the hash and synced the file, its name and its row.
         await self._author.publish_add(upload, incoming.get_header())
         # P1: the add is now durable on two hubs too, so the loss of any one hub loses neither bytes nor listing.
@@ -84,43 +82,22 @@ class UploadReceiver:
         return msgspec.structs.replace(upload, site=add.site, agent=add.agent)
 
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
-        async with self._create_incoming(upload) as incoming:
+        async with self._create_incoming(upload, is_overrun=self._is_overrun(upload)) as incoming:
             await self._replicas.store_replica(incoming, upload, chunks)
         # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
         return UploadResult("stored")
 
     @contextlib.asynccontextmanager
-    async def _create_incoming(self, upload: Upload) -> AsyncIterator[IncomingSegment]:
+    async def _create_incoming(self, upload: Upload, *, is_overrun: bool) -> AsyncIterator[IncomingSegment]:
         async with contextlib.AsyncExitStack() as stack:
             try:
-                incoming = await stack.enter_async_context(self._replicas.create_incoming(upload))
+                reservation = self._replicas.create_incoming(upload, is_overrun=is_overrun)
+                incoming = await stack.enter_async_context(reservation)
             except StorageFullError:
                 self._record_refusal(upload)
-                if not self._suspends_tolerance(upload):
-                    raise
-                # The attempt that causes a prune uses the space itself, since its sender may make no further one.
-                await self._wait_for_space(upload.size)
-                incoming = await stack.enter_async_context(self._replicas.create_incoming(upload))
+                raise
             with self._moves.prioritize_upload():
                 yield incoming
-
-    def _suspends_tolerance(self, upload: Upload) -> bool:
-        """Return whether the refusal of `upload` causes a prune that would not happen otherwise."""
-        catalog = self._node.catalog
-        totals, limit_bytes = catalog.get_totals(), capacity.compute_prune_limit(catalog.settings)
-        return (
-            totals.live_bytes > limit_bytes
-            and not capacity.compute_excess(totals, limit_bytes)
-            and self.get_refused_upload() == upload
-            and self.can_admit_refused(capacity.estimate_freed_bytes(totals, limit_bytes))
-        )
-
-    async def _wait_for_space(self, size: int) -> None:
-        deadline = get_time() + PRUNE_TIMEOUT_SECONDS
-        while get_time() < deadline:
-            await asyncio.sleep(PRUNE_POLL_SECONDS)
-            if size <= self._replicas.get_spare_bytes():
-                return
 
     async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
         second_copy = msgspec.structs.replace(upload, is_replica=True)

@@ -2,7 +2,9 @@
 
 import contextlib
 import logging
-from collections.abc import Set
+from collections.abc import Sequence, Set
+
+import msgspec
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.database import Transaction
@@ -13,6 +15,9 @@ from replayhub.hub.replica_index import Replica
 from replayhub.hub.replicas import ReplicaStore
 from replayhub.hub.survey import SURVEY_BATCH_SIZE, Surveyor
 from replayhub.names import is_publisher
+from replayhub.node.hedging import upload_hedged
+from replayhub.node.links import HubLink
+from replayhub.node.progress import ThroughputMonitor
 from replayhub.node.schemas import check_schema
 from replayhub.segment.header import SegmentHeader
 
@@ -35,7 +40,7 @@ class UploadCompleter:
         self._replicas = replicas
         self._surveyor = surveyor
         self._author = author
-        self._queue: dict[str, tuple[Replica, list[str]]] = {}
+        self._queue: dict[str, tuple[Replica, list[str], Sequence[HubLink]]] = {}
         self._queued = Signal()
         catalog.add_listeners.append(lambda transaction, adds: self._unblock_ids(transaction, [add.id for add in adds]))
         catalog.prune_listeners.append(self._unblock_ids)
@@ -48,12 +53,13 @@ class UploadCompleter:
                 group.append(segment_id)
         return groups
 
-    def enqueue_if_overdue(self, unlisted: Replica, other_holders: Set[str]) -> None:
+    def enqueue_if_overdue(self, unlisted: Replica, other_holders: Set[str], full_links: Sequence[HubLink] = ()) -> None:
+        """`full_links` are the hubs that may take a second copy above their caps, if none has space for it."""
         _, header = self.blocked.get(unlisted.id, (None, None))
         if unlisted.attempt_count < MIN_ATTEMPT_COUNT or self._block_if_refused(unlisted, header):
             return
-        if other_holders and len(self._queue) < SURVEY_BATCH_SIZE:
-            self._queue[unlisted.id] = unlisted, sorted(other_holders)
+        if (other_holders or full_links) and len(self._queue) < SURVEY_BATCH_SIZE:
+            self._queue[unlisted.id] = unlisted, sorted(other_holders), full_links
             self._queued.notify()
 
     async def complete_next_batch(self) -> None:
@@ -61,11 +67,23 @@ class UploadCompleter:
         batch, self._queue = self._queue, {}
         await map_concurrently(lambda item: self._try_completion(*item), batch.values(), COMPLETION_CONCURRENCY)
 
-    async def _try_completion(self, replica: Replica, other_holders: list[str]) -> None:
+    async def _try_completion(self, replica: Replica, other_holders: list[str], full_links: Sequence[HubLink]) -> None:
         try:
-            await self._complete_upload(replica, other_holders)
+            if other_holders:
+                await self._complete_upload(replica, other_holders)
+            else:
+                await self._send_second_copy(replica, full_links)
         except ReplayHubError as error:  # The replica stays due, so its next check queues it again.
             logger.warning("Completing the upload of %s failed and will be retried: %s", replica.id, error)
+
+    async def _send_second_copy(self, replica: Replica, links: Sequence[HubLink]) -> None:
+        """Repair exceeds no cap, so single copies that fill the transit space would never be listed or pruned (R10)."""
+        header = await self._replicas.verify_replica(replica.id)
+        if header and not self._block_if_refused(replica, header):
+            second_copy = msgspec.structs.replace(replica.get_upload(), is_replica=True)
+            with self._replicas.open_replica(replica.id) as read_chunks:
+                await upload_hedged(second_copy, read_chunks, lambda: list(links), ThroughputMonitor())
+            await self._replicas.index.schedule_checks([replica.id])
 
     async def _complete_upload(self, replica: Replica, other_holders: list[str]) -> None:
         vouchers = await self._surveyor.collect_vouches(other_holders, [replica.id])

@@ -41,4 +41,3 @@ class AcceptCapPrune(Request[CapPruneConfirmation]):
     ballot: Ballot
     ids: SegmentIds
     prune_vector_hash: str  # Of the prunes that the sender has applied. A hub that has applied others accepts nothing.
-    has_tolerance: bool = True  # If false, every byte above the limit is an excess.

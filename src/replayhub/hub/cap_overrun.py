@@ -1,0 +1,23 @@
+"""When a hub may exceed its storage cap to store an upload (R10).
+
+A prune follows only saved segments, and saving needs space. If the segments are within the limit and no two hubs have
+space for an upload, waiting therefore frees nothing. So the upload is saved above the cap, and the prune follows.
+"""
+
+from replayhub.catalog.view import Totals
+from replayhub.hub import capacity
+from replayhub.node.base import Node
+
+
+def is_overrun_allowed(node: Node, cap_bytes: int, size: int) -> bool:
+    """Return whether `node` may store a segment of `size` bytes above `cap_bytes` now."""
+    settings, totals = node.catalog.settings, node.catalog.get_totals()
+    limit_bytes, caps = capacity.compute_prune_limit(settings), capacity.get_current_caps(settings)
+    peer_sizes = [capacity.get_bound(caps[link.name]) for link in node.links.list_reachable()]
+    if not node.is_ready or not peer_sizes or capacity.compute_excess(totals, limit_bytes):
+        return False  # An excess is pruned first, which bounds the overrun. Without a majority, full hubs refuse.
+    if size > min(cap_bytes, max(peer_sizes), limit_bytes):
+        return False  # It has no second holder, or would prune all other segments and itself.
+    # The overrun must be able to end: the reachable hubs have space for what remains after any prune.
+    retained = Totals(totals.live_count + 1, int(min(totals.live_bytes + size, limit_bytes)))
+    return not capacity.compute_drain_excess(retained, [cap_bytes, *peer_sizes])
