@@ -16,6 +16,7 @@ from replayhub.transport.messages.admin import ListSettings, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
 from tests.harness.caps import LARGE_CAP, SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import ScriptedWorld, list_segment_ids, run_script
+from tests.simulation.operator import SimulatedOperator
 from tests.simulation.world import run_simulation
 
 SEGMENT_COUNT = 60  # About 55 kB.
@@ -383,7 +384,6 @@ def test_recovering_hub_does_not_check_its_cap_against_its_outdated_catalog(hub_
     run_script(run_scenario, hub_count=2)
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="DH2: the cap is checked before peers reveal a rollback")
 def test_rolled_back_hub_accepts_the_cap_in_force(hub_options):
     async def run_scenario(world):
         segment_ids, hub = await world.save_segments(60), world.hubs[1]
@@ -397,3 +397,47 @@ def test_rolled_back_hub_accepts_the_cap_in_force(hub_options):
         await hub.node.retention.check_configured_cap()
 
     run_script(run_scenario, hub_count=2)
+
+
+def test_new_network_that_fills_before_its_last_hub_has_connected_keeps_saving():
+    async def run_scenario(world):
+        world.allow_shrink = False
+        world.partition_machines(world.hubs[2:])
+        SimulatedOperator(world).restart_with_caps({hub.name: 10_000 for hub in world.hubs})
+        world.sites[0].start()
+        await asyncio.sleep(30)
+        for index in range(14):
+            await world.publish_segment(world.create_upload(index))
+        await asyncio.sleep(30)
+
+        world.network.dropped_pairs.clear()
+        await asyncio.sleep(30)
+        for index in range(14, 22):
+            await world.publish_segment(world.create_upload(index))
+        await asyncio.sleep(120)
+        assert len(world.oracle.saved_ids) == 22
+
+    run_simulation(0, run_scenario, ScriptedWorld, hub_count=3, storage_cap=10_000)
+
+
+def test_first_limit_awaits_an_offline_hub_that_can_reveal_a_rollback(hub_options):
+    async def run_scenario(world):
+        await asyncio.sleep(5)
+        world.partition_machines(world.hubs[:1])
+        world.hubs[1].take_backup()
+        await save_at_site(world, world.sites[0], 12)
+        await asyncio.sleep(5)
+        for machine in world.hubs[2], *world.sites:
+            machine.crash()
+        world.oracle.has_unrepaired_loss = True
+        world.oracle.undetected_rollback_names.add("hub-1")
+        world.hubs[1].replace_disk(world.hubs[1].backup)
+        world.hubs[1].disk.is_stale = False
+        world.network.dropped_pairs.clear()
+        await restart_hubs(world.hubs[:2], hub_options, SMALL_CAP)
+        world.hubs[2].start()
+        await asyncio.sleep(30)
+        assert len(list_segment_ids(world.hubs[0])) == 12
+
+    hub_options.update({f"hub-{index}": {"storage_cap": None, "allow_shrink": False} for index in range(3)})
+    run_script(run_scenario)

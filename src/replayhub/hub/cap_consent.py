@@ -1,12 +1,13 @@
 """Publishes this hub's storage cap and the network's limit, and lowers that limit where this prunes nothing (R10)."""
 
 import logging
+import math
 
 import msgspec
 
 from replayhub.catalog.settings import CapConsent, HubMember, RetentionLimit, Setting, StorageCap
 from replayhub.catalog.vectors import covers
-from replayhub.errors import ConflictError
+from replayhub.errors import ConflictError, UnavailableError
 from replayhub.hub import capacity
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.usage_index import UsageIndex
@@ -14,6 +15,7 @@ from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.placement import get_cap_bytes
 from replayhub.transport.messages.retention import CapsConfirmation, ConfirmCurrentCaps
+from replayhub.transport.messages.status import GetStatus, HubStatus
 from replayhub.transport.service import Principal
 
 logger = logging.getLogger(__name__)
@@ -118,11 +120,23 @@ class CapPublisher:
         lacks_consent = self._cap.allow_shrink and not published.allow_shrink and self._cap.cap_bytes is not None
         return published.cap_bytes == self._cap.cap_bytes and not lacks_consent
 
-    def check_configured_cap(self) -> None:
+    async def check_configured_cap(self) -> None:
         """Raise ConflictError if the configured cap would prune at once, and the operator has not allowed that."""
         # A recovering catalog has outdated caps and segments. R10: `compute_prune_limit` still requires consent.
         if not self._cap.allow_shrink and not self._node.disk.is_recovering:
-            capacity.check_no_shrink(self._catalog, self._cap.name, self._cap.cap_bytes)
+            try:
+                capacity.check_no_shrink(self._catalog, self._cap.name, self._cap.cap_bytes)
+            except ConflictError:
+                if not await self._keeps_limit_of_any_peer():
+                    raise
+
+    async def _keeps_limit_of_any_peer(self) -> bool:
+        """A snapshot's catalog is outdated too, but only the peers can reveal that."""
+        answers = await call_each(self._node.links, GetStatus(), CONFIRMATION_TIMEOUT_SECONDS)
+        hubs = [status for status in answers.values() if isinstance(status, HubStatus)]
+        caps = capacity.get_current_caps(self._settings) | {self._cap.name: self._cap.cap_bytes}
+        limit_bytes = capacity.compute_limit(caps | {hub.name: hub.storage_cap for hub in hubs})
+        return any(capacity.get_bound(hub.retention.limit_bytes) <= limit_bytes for hub in hubs)
 
     async def publish_own_cap(self) -> None:
         """R10: any new cap, even a higher one, can make release 0.1.0 prune, so it waits until no member runs that."""
@@ -164,23 +178,41 @@ class CapPublisher:
             await self._author.publish_settings([record], node.name, "the change prunes nothing")
 
     async def _confirm_harmless(self, caps: capacity.Caps) -> bool:
-        links, request = list(self._node.links), ConfirmCurrentCaps(capacity.get_current_caps(self._settings))
-        if not all(link.is_up for link in links) or not await self._fits_limit(caps):
+        links, request = (
+            self._node.links.list_reachable(),
+            ConfirmCurrentCaps(capacity.get_current_caps(self._settings)),
+        )
+        required_count = self._count_required_confirmations()
+        if len(links) < required_count or self._awaits_rollback_witness() or not await self._fits_limit(caps):
             return False
         answers = (await call_each(links, request, CONFIRMATION_TIMEOUT_SECONDS)).values()
 
         def has_merged_all() -> bool:
             return all(covers(self._catalog.vector.heads, answer.stored_heads) for answer in answers)
 
-        # R10: every member was ready and knew of the change when it answered, and this hub has merged all that they
-        # stored then. So the total includes every segment that was saved before the change.
+        # R10: each of these members was ready and knew of the change when it answered, and this hub has merged all
+        # that they stored then. So the total includes every segment that was saved before the change.
         return (
-            len(answers) == len(links)
+            len(answers) >= required_count
             and await self._catalog.changed.wait_until(has_merged_all, CONFIRMATION_TIMEOUT_SECONDS)
             and await self._fits_limit(caps)
             and self._node.is_ready
             and caps == capacity.find_adoptable_caps(self._settings)
         )
+
+    def _count_required_confirmations(self) -> int:
+        """A network without a limit would fill up while it awaits one peer, and could then adopt none.
+
+        R2: two members store each add unless one was removed, so all members but one store every add.
+        """
+        has_limit = capacity.compute_prune_limit(self._settings) < math.inf
+        needs_all = has_limit or bool(self._settings.list_removed_hub_names())
+        peer_count = len(list(self._node.links))
+        return peer_count if needs_all else max(1, peer_count - 1)
+
+    def _awaits_rollback_witness(self) -> bool:
+        """R11: a peer that this hub has ever met may be the only one with adds that a rollback took from this hub."""
+        return not self._upgraded_names.isdisjoint(self._node.rollback_check.list_unanswered_hubs())
 
     async def _fits_limit(self, caps: capacity.Caps) -> bool:
         async with self._index.hold_current() as totals:
@@ -188,6 +220,8 @@ class CapPublisher:
 
     async def handle_confirm_caps(self, _principal: Principal, request: ConfirmCurrentCaps) -> CapsConfirmation:
         self._node.check_ready()
+        if self._awaits_rollback_witness():
+            raise UnavailableError(f"Hub {self._node.name} cannot confirm caps before its rollback check has ended.")
         if not self.is_published() or request.caps != capacity.get_current_caps(self._settings):
             raise ConflictError(f"Hub {self._node.name} knows other storage caps than the request's.")
         return CapsConfirmation(self._catalog.vector.heads | self._catalog.pending_heads)

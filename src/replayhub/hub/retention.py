@@ -58,7 +58,7 @@ class Retention:
         self._own_vector_hash: str | None = None  # After this hub's latest prune, while an excess remains.
 
     async def check_configured_cap(self) -> None:
-        self.caps.check_configured_cap()
+        await self.caps.check_configured_cap()
 
     def get_status(self) -> RetentionStatus:
         settings, totals = self._catalog.settings, self._catalog.get_totals()
