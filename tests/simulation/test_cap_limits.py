@@ -18,10 +18,7 @@ async def restart_with_caps(world, caps):
     await asyncio.sleep(30)
 
 
-UNPAIRED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="RL2: an unchecked removal has no successors")
-
-
-@pytest.mark.parametrize("abandon_last_copies", [False, pytest.param(True, marks=UNPAIRED)])
+@pytest.mark.parametrize("abandon_last_copies", [False, True])
 def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement(abandon_last_copies):
     async def run_scenario(world):
         await world.wait_until(lambda: get_limit(world.hubs[0]) == 135_000)

@@ -117,7 +117,8 @@ def _merge_replacements(settings: Settings, caps: Caps) -> dict[str, int | None]
     names = sorted(caps, key=lambda name: (-get_bound(caps[name]), name))
     unpaired_names = [name for name in names if members[name].state == "active"]
     for dead in (members[name] for name in names if caps[name] != 0 and _is_removed_as_dead(members[name])):
-        if dead.successors and (new_names := [name for name in unpaired_names if name not in dead.successors]):
+        successors = dead.successors or dead.unchecked_successors
+        if successors and (new_names := [name for name in unpaired_names if name not in successors]):
             unpaired_names.remove(new_names[0])
             merged[max(dead.name, new_names[0], key=names.index)] = 0
     return merged

@@ -117,7 +117,8 @@ class Membership:
         successors = tuple(sorted(self._list_active_names() - {member.name}))
         state = "removed" if request.is_dead else "leaving"
         is_checked = not (request.is_dead and request.abandon_last_copies)
-        changed = msgspec.structs.replace(member, state=state, successors=successors if is_checked else ())
+        checked, unchecked = (successors, ()) if is_checked else ((), successors)
+        changed = msgspec.structs.replace(member, state=state, successors=checked, unchecked_successors=unchecked)
         if member.finality >= changed.finality:
             return None
         if len(successors) < COPY_COUNT:
