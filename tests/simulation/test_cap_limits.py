@@ -18,13 +18,14 @@ async def restart_with_caps(world, caps):
     await asyncio.sleep(30)
 
 
-@pytest.mark.parametrize("abandon_last_copies", [False, True])
-def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement(abandon_last_copies):
+@pytest.mark.parametrize(("abandon_last_copies", "is_added_first"), [(False, False), (True, False), (True, True)])
+def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement(abandon_last_copies, is_added_first):
     async def run_scenario(world):
         await world.wait_until(lambda: get_limit(world.hubs[0]) == 135_000)
-        await remove_dead_hub(world, world.hubs[3], abandon_last_copies=abandon_last_copies)
         world.storage_cap = 98_000
-        (await add_hub(world, "hub-4")).start()
+        replacement = await add_hub(world, "hub-4") if is_added_first else None
+        await remove_dead_hub(world, world.hubs[3], abandon_last_copies=abandon_last_copies)
+        (replacement or await add_hub(world, "hub-4")).start()
         await asyncio.sleep(30)
         assert get_limit(world.hubs[0]) >= 135_000
         world.allow_shrink = True

@@ -34,7 +34,7 @@ class HubMember(Setting, frozen=True, kw_only=True):
     cancellation_count: int = 0  # Of its drains.
     allow_shrink: bool = False  # Its removal may lower the `RetentionLimit`.
     is_dead: bool | None = None  # It was removed without a drain. A removal by an earlier release has None.
-    unchecked_successors: tuple[str, ...] = ()  # The hubs that were to remain, if its removal was not checked.
+    peer_names: tuple[str, ...] = ()  # The other active hubs that had started when it was removed as dead.
 
     @property
     def finality(self) -> int:

@@ -109,7 +109,7 @@ def _is_removed_as_dead(member: HubMember) -> bool:
 
 
 def _merge_replacements(settings: Settings, caps: Caps) -> dict[str, int | None]:
-    """Return `caps` with only the larger of each dead hub and its replacement: a hub that joined after the removal.
+    """Return `caps` with only the larger of each dead hub and its replacement: a hub that started after the removal.
 
     R10: the result has a cap for each hub of before the removal that is at least that hub's in `caps`.
     """
@@ -117,8 +117,8 @@ def _merge_replacements(settings: Settings, caps: Caps) -> dict[str, int | None]
     names = sorted(caps, key=lambda name: (-get_bound(caps[name]), name))
     unpaired_names = [name for name in names if members[name].state == "active"]
     for dead in (members[name] for name in names if caps[name] != 0 and _is_removed_as_dead(members[name])):
-        successors = dead.successors or dead.unchecked_successors
-        if successors and (new_names := [name for name in unpaired_names if name not in successors]):
+        peer_names = dead.peer_names or dead.successors  # An earlier release records at most the latter.
+        if peer_names and (new_names := [name for name in unpaired_names if name not in peer_names]):
             unpaired_names.remove(new_names[0])
             merged[max(dead.name, new_names[0], key=names.index)] = 0
     return merged

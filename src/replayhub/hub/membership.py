@@ -117,8 +117,11 @@ class Membership:
         successors = tuple(sorted(self._list_active_names() - {member.name}))
         state = "removed" if request.is_dead else "leaving"
         is_checked = not (request.is_dead and request.abandon_last_copies)
-        checked, unchecked = (successors, ()) if is_checked else ((), successors)
-        changed = msgspec.structs.replace(member, state=state, successors=checked, unchecked_successors=unchecked)
+        caps = get_current_caps(self._settings)
+        peer_names = tuple(name for name in successors if request.is_dead and caps[name] != 0)
+        changed = msgspec.structs.replace(
+            member, state=state, successors=successors if is_checked else (), peer_names=peer_names
+        )
         if member.finality >= changed.finality:
             return None
         if len(successors) < COPY_COUNT:

@@ -53,7 +53,9 @@ class UploadCompleter:
                 group.append(segment_id)
         return groups
 
-    def enqueue_if_overdue(self, unlisted: Replica, other_holders: Set[str], full_links: Sequence[HubLink] = ()) -> None:
+    def enqueue_if_overdue(
+        self, unlisted: Replica, other_holders: Set[str], full_links: Sequence[HubLink] = ()
+    ) -> None:
         """`full_links` are the hubs that may take a second copy above their caps, if none has space for it."""
         _, header = self.blocked.get(unlisted.id, (None, None))
         if unlisted.attempt_count < MIN_ATTEMPT_COUNT or self._block_if_refused(unlisted, header):
