@@ -1,7 +1,13 @@
-"""Decides whether a cap prune is justified (R10), from observed messages and hub options, with its own arithmetic."""
+"""Decides whether a cap prune is justified (R10), with its own arithmetic.
 
+Each change of a cap or member that lacks --allow-shrink protects the bytes that the network retained before it. A hub's
+settings show only which changes it has applied. Consent comes from the hubs' options and the operator's requests.
+"""
+
+import dataclasses
 import math
-from collections import defaultdict
+
+from replayhub.catalog.settings import HubMember, StorageCap
 
 USABLE_FRACTION = 0.9
 PRUNE_THRESHOLD_FACTOR = 1.025  # Segments within this multiple of a limit fit it.
@@ -13,55 +19,116 @@ def compute_limit(caps):
     return USABLE_FRACTION * max(second, min((second + sum(others)) / 2, sum(others)))
 
 
+def get_cap_bytes(record):
+    return math.inf if record is None or record.cap_bytes is None else record.cap_bytes
+
+
+def get_active_caps(settings):
+    names = [name for name, member in settings.get_all(HubMember).items() if member.state == "active"]
+    return {name: get_cap_bytes(settings.get(StorageCap, name)) for name in names}
+
+
+@dataclasses.dataclass(eq=False)
+class Change:
+    hub_name: str
+    has_consent: bool
+    is_dead_removal: bool
+    protected_bytes: float
+    is_harmless: bool  # It is no reduction, or it was found to prune nothing. Another change's consent may override it.
+    base_cap_bytes: float  # The cap before the hub's first reduction that is not harmless.
+    previous_changes: set  # Those that its author had applied.
+    previous_caps: dict  # Of the hubs that had started.
+    saved_ids: set  # Before it.
+    informed_names: set = dataclasses.field(default_factory=set)
+
+
 class CapOracle:
     def __init__(self, payloads):
         self._payloads = payloads
-        # A hub that is cut off may act on any earlier configuration, so these hold each hub's lowest cap.
-        self._configured_caps = defaultdict(lambda: math.inf)
-        self._consented_caps = defaultdict(lambda: math.inf)
-        self._adoptable_caps = defaultdict(lambda: math.inf)  # Without the dead removals that lack consent.
-        self._lowest_live_bytes = math.inf  # Since the first reduction without consent.
+        self._changes = {}  # By record.
         self._victim_ids = set()  # Of every cap prune so far, whichever hubs have heard of it.
 
-    @property
-    def has_unconsented_change(self):
-        return self._configured_caps != self._consented_caps
+    def observe_change(self, record, settings, saved_ids, *, has_consent):
+        """Record a new StorageCap, or a HubMember that is not active, of an author that has applied `settings`."""
+        caps, changes = get_active_caps(settings), self._list_changes(settings)
+        old_cap_bytes = get_cap_bytes(settings.get(StorageCap, record.name))
+        previous = next((change for change in changes if change.hub_name == record.name), None)
+        base_cap_bytes = previous.base_cap_bytes if previous and not previous.is_harmless else old_cap_bytes
+        is_removal = isinstance(record, HubMember)
+        self._changes[record] = Change(
+            record.name,
+            has_consent,
+            is_dead_removal=is_removal and record.state == "removed",
+            protected_bytes=0 if has_consent else self._compute_retained_bytes(settings),
+            is_harmless=has_consent or base_cap_bytes <= (0 if is_removal else get_cap_bytes(record)),
+            base_cap_bytes=base_cap_bytes,
+            previous_changes=set(changes),
+            previous_caps={name: size for name, size in caps.items() if size} | {record.name: old_cap_bytes},
+            saved_ids=set(saved_ids),
+        )
 
-    def observe_cap(self, hub_name, cap_bytes, *, has_consent, is_dead=False):
-        """Record a hub's `cap_bytes`: None for no cap, and 0 for a hub that is removed or has yet to start."""
-        cap_bytes = math.inf if cap_bytes is None else cap_bytes
-        if has_consent or hub_name not in self._configured_caps:
-            self._consented_caps[hub_name] = min(self._consented_caps[hub_name], cap_bytes)
-        if has_consent or not is_dead:
-            self._adoptable_caps[hub_name] = min(self._adoptable_caps[hub_name], cap_bytes)
-        self._configured_caps[hub_name] = min(self._configured_caps[hub_name], cap_bytes)
+    def observe_drain_end(self, record, settings):
+        self._changes[record] = self._changes.get(settings.get(HubMember, record.name))
 
-    def observe_live_ids(self, common_ids, all_ids):
-        """Record the live segments that every hub lists, and that any lists. A limit that they fit needs no consent."""
-        self._lowest_live_bytes = min(self._lowest_live_bytes, self._count_bytes(common_ids))
-        if self._count_bytes(all_ids) <= compute_limit(self._configured_caps):
-            self._consented_caps = self._configured_caps.copy()
+    def observe_settings(self, hub_name, settings, pruned_ids):
+        """Lower the protection of the changes that a hub has applied, as far as R10 allows."""
+        caps, changes = get_active_caps(settings), self._list_changes(settings)
+        limit_bytes = compute_limit(caps)
+        dead_caps = {item.hub_name: item.previous_caps[item.hub_name] for item in changes if item.is_dead_removal}
+        for change in changes:
+            change.informed_names.add(hub_name)
+            change.is_harmless |= change.protected_bytes <= limit_bytes
+        protecting = [change for change in changes if change.protected_bytes > limit_bytes]
+        # Without consent, all hubs must know the changes: concurrent ones can each fit, and together prune.
+        for change in protecting:
+            max_uninformed_count = int(change.protected_bytes == math.inf)
+            if all(len(caps.keys() - item.informed_names) <= max_uninformed_count for item in changes):
+                self._adopt_change(change, caps, dead_caps, pruned_ids)
+        if all(change.is_harmless for change in changes):
+            consented = {change for change in changes if change.has_consent}
+            for change in protecting:
+                if consented - change.previous_changes:
+                    change.protected_bytes = limit_bytes
 
-    def find_violation(self, victim_ids, live_ids, published_caps):
-        """Return why a hub that has applied `live_ids` and `published_caps` may not prune `victim_ids`, or None."""
+    def _adopt_change(self, change, caps, dead_caps, pruned_ids):
+        """A lower limit needs no consent if the segments that were saved before `change` fit it."""
+        needed_bytes = self._count_bytes(change.saved_ids - pruned_ids) / PRUNE_THRESHOLD_FACTOR
+        limit_bytes = compute_limit(caps)
+        if change.is_dead_removal:  # The hub keeps its share.
+            retained_caps = {name: (dead_caps | caps).get(name, 0) for name in change.previous_caps}
+            limit_bytes = max(limit_bytes, compute_limit(retained_caps))
+        else:
+            change.is_harmless |= needed_bytes <= compute_limit(dead_caps | caps)
+        change.protected_bytes = min(change.protected_bytes, max(limit_bytes, needed_bytes))
+
+    def _list_changes(self, settings):
+        """Return the latest change of each hub in `settings`."""
+        members = settings.get_all(HubMember).values()
+        records = [settings.get(StorageCap, item.name) if item.state == "active" else item for item in members]
+        return list(filter(None, map(self._changes.get, records)))
+
+    def _compute_retained_bytes(self, settings):
+        protected_sizes = [change.protected_bytes for change in self._list_changes(settings)]
+        return max([compute_limit(get_active_caps(settings)), *protected_sizes])
+
+    def find_violation(self, victim_ids, live_ids, settings):
+        """Return why a hub that has applied `live_ids` and `settings` may not prune `victim_ids`, or None."""
         largest_bytes = max(len(self._payloads[segment_id]) for segment_id in victim_ids)
         retainable_bytes = self._count_bytes(live_ids - set(victim_ids)) + largest_bytes
-        if retainable_bytes <= (limit_bytes := max(map(compute_limit, [self._configured_caps, published_caps]))):
+        if retainable_bytes <= (limit_bytes := compute_limit(get_active_caps(settings))):
             return f"although {retainable_bytes} bytes fit the limit of {limit_bytes:.0f}"
-        consented_bytes = min(compute_limit(self._consented_caps), self._lowest_live_bytes / PRUNE_THRESHOLD_FACTOR)
-        consented_bytes = max(consented_bytes, compute_limit(self._adoptable_caps))
-        if retainable_bytes <= consented_bytes:
-            return f"to less than {consented_bytes:.0f} bytes without consent"
+        if retainable_bytes < (retained_bytes := self._compute_retained_bytes(settings)):
+            return f"to less than {retained_bytes:.0f} bytes without consent"
         return None
 
-    def find_double_prune(self, victim_ids, unpruned_ids, published_caps):
+    def find_double_prune(self, victim_ids, unpruned_ids, settings):
         """Record a prune, and return why its victims and those of concurrent prunes together are too many, or None.
 
         `unpruned_ids` are the segments that any hub has listed, except those that the pruning hub knows to be pruned.
         """
         new_ids, remaining_ids = set(victim_ids) - self._victim_ids, unpruned_ids - self._victim_ids
         self._victim_ids |= new_ids
-        return self.find_violation(new_ids, remaining_ids, published_caps) if new_ids else None
+        return self.find_violation(new_ids, remaining_ids, settings) if new_ids else None
 
     def _count_bytes(self, segment_ids):
         return sum(len(self._payloads[segment_id]) for segment_id in segment_ids)

@@ -8,7 +8,7 @@ from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get
 from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
 from replayhub.errors import UnavailableError
-from replayhub.transport.messages.admin import AddHub, RemoveHub
+from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
 from tests.simulation.cap_oracle import CapOracle
 
@@ -77,6 +77,7 @@ class Oracle:
 
     def attach_node(self, machine, node):
         checked_state = None
+        removals = []  # The requests in progress. A refused one creates no record, so it gives no consent.
 
         def check_step():
             nonlocal checked_state
@@ -87,7 +88,8 @@ class Oracle:
                 end_time = min(self.unconfirmed_end_times.get(node.name, math.inf), self._world.loop.time())
                 self.unconfirmed_end_times[node.name] = end_time if node.rollback_check.is_confirmed else math.inf
                 self._check_catalog(node)
-                self._observe_live_ids()
+                if machine.is_hub:
+                    self._caps.observe_settings(node.name, node.catalog.settings, self.pruned_ids)
 
         def record_prunes(transaction, segment_ids):
             transaction.on_commit(lambda: self.pruned_ids.update(segment_ids))
@@ -95,13 +97,23 @@ class Oracle:
         async def append_records(stream, records, append=node.catalog.append_records):
             if isinstance(records[0], Prune) and records[0].actor == node.name:
                 self._check_cap_prune(node, records[0])
+            for record in records:
+                self._observe_cap_change(node, record, removals)
             return await append(stream, records)
+
+        async def handle_request(principal, request, handle=node.handle_request):
+            if not isinstance(request, RemoveHub):
+                return await handle(principal, request)
+            removals.append(request)
+            try:
+                return await handle(principal, request)
+            finally:
+                removals.remove(request)
 
         # A crash between a commit and its callbacks leaves a prune in effect that `record_prunes` never saw.
         for (body,) in machine.query(EFFECTIVE_PRUNES_SQL, Kind.PRUNE):
             self.pruned_ids.update(segment_id for segment_id in self.payloads if bytes.fromhex(segment_id) in body)
-        if machine.is_hub:
-            self._observe_cap(node.name, node.options.storage_cap, has_consent=node.options.allow_shrink)
+        node.handle_request = handle_request
         machine.process.after_step = check_step
         node.catalog.prune_listeners.append(record_prunes)
         node.catalog.append_records = append_records
@@ -141,36 +153,33 @@ class Oracle:
         self.require(self._shown_pruned_ids[node.name] <= pruned_ids, f"P5: {node.name} forgot a prune")
         self.require(self._shown_ids[node.name] <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")
 
-    def _observe_cap(self, hub_name, cap_bytes, *, has_consent, is_dead=False):
-        self._caps.observe_cap(hub_name, cap_bytes, has_consent=has_consent, is_dead=is_dead)
-        self._observe_live_ids()
-
-    def _observe_live_ids(self):
-        if self._caps.has_unconsented_change:
-            listings = [self._shown_ids[hub.name] - self.pruned_ids for hub in self._world.hubs]
-            self._caps.observe_live_ids(set.intersection(*listings), set.union(*listings))
+    def _observe_cap_change(self, node, record, removals):
+        settings = node.catalog.settings
+        if isinstance(record, StorageCap) and record.name == node.name:
+            self.require(record.cap_bytes == node.options.storage_cap, f"R10: {node.name} publishes another cap")
+            self._caps.observe_change(record, settings, self.saved_ids, has_consent=node.options.allow_shrink)
+        elif isinstance(record, HubMember) and record.state != "active":
+            requests = [request for request in removals if request.name == record.name]
+            if requests or settings.get(HubMember, record.name).state == "active":
+                has_consent = any(request.allow_shrink for request in requests)
+                self._caps.observe_change(record, settings, self.saved_ids, has_consent=has_consent)
+            else:
+                self._caps.observe_drain_end(record, settings)
 
     def _check_cap_prune(self, node, prune):
         self._world.counts["R10: cap prune"] += 1
         heads, settings = node.catalog.vector.heads, node.catalog.settings
         pruned_ids = list_covered_ids(self._prune_dots, heads)
         live_ids = list_covered_ids(self._add_dots, heads) - pruned_ids
-        caps = {name: math.inf for name, member in settings.get_all(HubMember).items() if member.state == "active"}
-        for name, cap in settings.get_all(StorageCap).items():
-            if name in caps and cap.cap_bytes is not None:
-                caps[name] = cap.cap_bytes
-        violation = self._caps.find_violation(prune.ids, live_ids, caps)
+        violation = self._caps.find_violation(prune.ids, live_ids, settings)
         self.require(not violation, f"R10: {node.name} prunes {violation}")
         unpruned_ids = list_covered_ids(self._add_dots, self._effective_heads) - pruned_ids | live_ids
-        violation = self._caps.find_double_prune(prune.ids, unpruned_ids, caps)
+        violation = self._caps.find_double_prune(prune.ids, unpruned_ids, settings)
         self.require(not violation, f"R10: {node.name} prunes an excess a second time, {violation}")
         self.require(live_ids.issuperset(prune.ids), f"R10: {node.name} prunes a segment that it does not list")
         self.require(Kind.PRUNE not in map(get_kind, node.catalog.pending_heads), "R10: two prunes are outstanding")
 
     def observe_message(self, message):
-        if isinstance(message, AddHub | RemoveHub):
-            is_dead = isinstance(message, RemoveHub) and message.is_dead
-            self._observe_cap(message.name, 0, has_consent=message.allow_shrink, is_dead=is_dead)
         for run in message.runs if isinstance(message, Sync | SyncResponse) else []:
             for sequence, body in enumerate(run.bodies, run.first_sequence):
                 self._observe_record((run.stream, sequence), body)

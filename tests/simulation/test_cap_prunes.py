@@ -6,10 +6,12 @@ import pytest
 
 from replayhub.catalog.dot_sets import DotSet, PullFilter, export_dot_set
 from replayhub.catalog.records import Prune
+from replayhub.hub.prune_quorum import PruneQuorum
 from replayhub.transport.messages.replication import StoreSiteReport
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, AgentStatus
 from tests.harness.caps import add_hub
 from tests.harness.scripted_world import list_segment_ids, run_script
+from tests.simulation.oracle import ViolationError
 
 CAP_BYTES = 20_000
 RETAINED_COUNT = 29  # With four hubs.
@@ -69,8 +71,7 @@ def test_new_hub_without_the_cursors_of_an_offline_site_does_not_select_the_vict
     run_script(run_scenario, storage_cap=CAP_BYTES)
 
 
-@pytest.mark.parametrize("is_confirmed_before", [False, True])
-def test_sides_of_a_partition_that_prefer_different_victims_prune_the_excess_once(is_confirmed_before):
+def prune_in_partition(*, is_confirmed_before):
     """With `is_confirmed_before`, the partition separates a hub from the majority that has just confirmed its prune."""
 
     async def run_scenario(world):
@@ -101,3 +102,14 @@ def test_sides_of_a_partition_that_prefer_different_victims_prune_the_excess_onc
         assert len(world.oracle.pruned_ids) == 7
 
     run_script(run_scenario, hub_count=5, storage_cap=CAP_BYTES)
+
+
+@pytest.mark.parametrize("is_confirmed_before", [False, True])
+def test_sides_of_a_partition_that_prefer_different_victims_prune_the_excess_once(is_confirmed_before):
+    prune_in_partition(is_confirmed_before=is_confirmed_before)
+
+
+def test_oracle_rejects_the_double_prune_of_hubs_that_need_only_one_confirmation(monkeypatch):
+    monkeypatch.setattr(PruneQuorum, "_count_required_peers", lambda _quorum: 1)
+    with pytest.raises(ViolationError, match="prunes an excess a second time"):
+        prune_in_partition(is_confirmed_before=False)

@@ -21,7 +21,7 @@ from replayhub.hub.hub import Hub, HubOptions
 from replayhub.site.site import Site, SiteOptions
 from replayhub.transport.tokens import hash_token
 from tests.simulation.agent import AGENT_TOKEN, SimulatedAgent
-from tests.simulation.cap_oracle import PRUNE_THRESHOLD_FACTOR
+from tests.simulation.cap_oracle import PRUNE_THRESHOLD_FACTOR, compute_limit
 from tests.simulation.faults import STORAGE_CAP_BYTES, FaultInjector
 from tests.simulation.loop import Process, SimulatedLoop
 from tests.simulation.machine import Machine
@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 CONVERGENCE_SECONDS = 60  # P4
 REPAIR_SECONDS = 180
 IDLE_SECONDS = 12  # Longer than the interval at which repair retries a small backlog.
+AMPLE_SPACE_BYTES = STORAGE_CAP_BYTES // 5
 MAX_STEP_COUNT = 3_000_000
 
 
@@ -163,6 +164,7 @@ class World:
         self.record_fault("lasting partial partition", pairs)
         cut_pairs = self.generator.choice([self.network.dropped_pairs, self.network.refused_pairs])
         cut_pairs.update(pairs, (pair[::-1] for pair in pairs))
+        hub_names = [hub.name for hub in self.hubs]
 
         def list_peers(machine):
             return [hub for hub in self.hubs if hub is not machine and (machine.name, hub.name) not in cut_pairs]
@@ -171,15 +173,24 @@ class World:
             stored_bytes = sum(len(inode.data) for inode in hub.disk.durable.names.values())
             return size and stored_bytes + size > (self.hub_options[hub.name].storage_cap or math.inf)
 
+        def can_offload(hub):
+            """Return whether a replica's other holder, and a hub with ample space for it, reach `hub` and each other."""
+            return any(
+                target in list_peers(holder)
+                and not is_full(target, AMPLE_SPACE_BYTES)
+                and hub.disk.durable.names.keys() & holder.disk.durable.names.keys() - target.disk.durable.names.keys()
+                for holder, target in itertools.permutations(list_peers(hub), 2)
+            )
+
         def must_prune(hub):
-            limit_bytes = hub.node.retention.get_status().limit_bytes or math.inf
+            limit_bytes = compute_limit({name: self.hub_options[name].storage_cap or math.inf for name in hub_names})
             has_majority = len(list_peers(hub)) >= len(self.hubs) // 2
             return has_majority and hub.node.catalog.get_totals().live_bytes > PRUNE_THRESHOLD_FACTOR * limit_bytes
 
         def can_save(agent, size):
             """No outage causes a prune, so a site waits for the heal if it reaches no pair of hubs with space."""
             is_prune_due = any(must_prune(hub) for hub in self.hubs if hub.node)
-            full = [hub for hub in self.hubs if is_full(hub, size) and not is_prune_due]
+            full = [hub for hub in self.hubs if is_full(hub, size) and not is_prune_due and not can_offload(hub)]
             return any(
                 peer not in full for hub in list_peers(agent.site) if hub not in full for peer in list_peers(hub)
             )
