@@ -174,7 +174,7 @@ class World:
             return size and stored_bytes + size > (self.hub_options[hub.name].storage_cap or math.inf)
 
         def can_offload(hub):
-            """Return whether a replica's other holder, and a hub with ample space for it, reach `hub` and each other."""
+            """Return whether a replica's other holder and a hub with ample space reach `hub` and each other."""
             return any(
                 target in list_peers(holder)
                 and not is_full(target, AMPLE_SPACE_BYTES)
