@@ -257,7 +257,9 @@ def test_interrupted_retry_prunes_nothing_within_the_tolerance():
     assert not run_script(run_scenario, hub_count=2, storage_cap=100_000)
 
 
-@pytest.mark.parametrize(("saved_count", "single_count", "size"), [(16, 1, 5450), (21, 2, 4000), (3, 3, 16_000)])
+@pytest.mark.parametrize(
+    ("saved_count", "single_count", "size"), [(16, 1, 5450), (21, 2, 4000), (3, 3, 16_000), (40, 5, 2050)]
+)
 def test_single_copies_that_fill_both_hubs_are_listed_without_their_sender(saved_count, single_count, size):
     async def run_scenario(world):
         uploads = (create_sized_upload(world, index, size) for index in range(100))

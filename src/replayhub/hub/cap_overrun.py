@@ -5,12 +5,18 @@ space for an upload, waiting therefore frees nothing. So the upload is saved abo
 """
 
 from replayhub.catalog.view import Totals
+from replayhub.concurrency import get_time
 from replayhub.hub import capacity
 from replayhub.node.base import Node
 
+SMALL_SEGMENT_FRACTION = capacity.TRANSIT_FRACTION / 4
+DELETION_TIMEOUT_SECONDS = 20.0
 
-def is_overrun_allowed(node: Node, cap_bytes: int, size: int) -> bool:
+
+def is_overrun_allowed(node: Node, cap_bytes: int, size: int, last_deletion_time: float) -> bool:
     """Return whether `node` may store a segment of `size` bytes above `cap_bytes` now."""
+    if size <= SMALL_SEGMENT_FRACTION * cap_bytes and get_time() - last_deletion_time < DELETION_TIMEOUT_SECONDS:
+        return False  # Prunes or evictions are freeing space, in which a small segment will fit.
     settings, totals = node.catalog.settings, node.catalog.get_totals()
     limit_bytes, caps = capacity.compute_prune_limit(settings), capacity.get_current_caps(settings)
     peer_sizes = [capacity.get_bound(caps[link.name]) for link in node.links.list_reachable()]

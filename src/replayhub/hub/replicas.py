@@ -39,6 +39,7 @@ class ReplicaStore:
         self._storage_cap = storage_cap
         self._reserved_bytes = 0
         self._is_overrun_reserved = False
+        self._last_deletion_time = get_time()
         self._last_requested_bytes = 1
         self._last_request_time = 0.0
         self._eviction_marks: dict[str, int] = {}  # Nonces by segment ID. In memory only, so a restart voids them.
@@ -88,7 +89,7 @@ class ReplicaStore:
     def _may_exceed_cap(self, size: int) -> bool:
         if self._storage_cap is None or self._is_overrun_reserved or size > self._get_spare_disk_bytes():
             return False
-        return is_overrun_allowed(self._node, self._storage_cap, size)
+        return is_overrun_allowed(self._node, self._storage_cap, size, self._last_deletion_time)
 
     def can_store_only_above_cap(self, upload: Upload) -> bool:
         """Return whether `upload` may exceed the cap, and would not fit even if all transfers in progress failed."""
@@ -356,8 +357,13 @@ class ReplicaStore:
                     moved_ids.append(segment_id)
                 except UnavailableError as error:
                     logger.warning("Cannot evict the surplus replica of %s. %s", segment_id, error)
-            await self.index.delete_rows(moved_ids)
+            await self._delete_rows(moved_ids)
         await self._node.cache.reclaim_space(0)
+
+    async def _delete_rows(self, segment_ids: list[str]) -> None:
+        await self.index.delete_rows(segment_ids)
+        if segment_ids:
+            self._last_deletion_time = get_time()
 
     async def abandon_missing(self, segment_ids: list[str]) -> None:
         """Stop trying to obtain replicas. Only rows are deleted, and none that has a good file by now."""
@@ -399,7 +405,7 @@ class ReplicaStore:
             pruned_ids = list(self._node.catalog.look_up(due_ids).prunes)
             errors = await self._files.delete_each(pruned_ids)
             errors |= await self._files.sync_each_name(item for item in pruned_ids if item not in errors)
-            await self.index.delete_rows(segment_id for segment_id in pruned_ids if segment_id not in errors)
+            await self._delete_rows([segment_id for segment_id in pruned_ids if segment_id not in errors])
             if errors:
                 logger.warning("Cannot delete the pruned replica of %s. %s", *next(iter(errors.items())))
                 await self.index.record_attempts(settled=[], unsettled=[item for item in due if item.id in errors])
