@@ -8,8 +8,9 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - Hubs of earlier releases count as confirmed, so a [rolled-back survivor](bugs/rolled-back-survivor.md) may pass during an upgrade.
 - No hub in a ring of six dials a majority, so none should prune under the caps.
 - If an uncapped hub is removed as dead while the others get their first caps, its share may stay unlimited.
-- [RL2](bugs/rl2-dead-hub-beside-replacement.md) should also follow a dead removal by 0.1.0, which records no `successors`.
+- [RL2](bugs/rl2-dead-hub-beside-replacement.md) should also follow a dead removal by 0.1.0, which records no `peer_names`.
 - A rebuilt hub with a lower cap may refuse to start after a kill during its recovery. DH2's fix may cover that.
+- Unlisted replicas that the schemas refuse count towards no limit, so they can fill the transit space until they are pruned by ID.
 - `DiskStateCopies.restore_states` may replace current states with a returning peer's old ones. One attempt did not show it.
 - If a full disk fails `append_records` after a join code is claimed, the code is still used up.
 
@@ -64,9 +65,7 @@ Most of these were seen once, on an overloaded machine.
 
 ## Gaps in the simulator's checks
 
-- The oracle keeps a low cap consented after a raise, counts an added hub as 0, and takes a refused request as consent.
-- `can_save` trusts the product's own limit, and excuses a full hub that could move replicas away.
-- Few random seeds prune: with K3's rule restored, 35 capped seeds passed, of which 5 pruned.
+- Few random seeds prune: with K3's rule restored, 35 capped seeds passed, of which 5 pruned. A scripted test catches that rule.
 - After a hub's rollback that only some peers can reveal, the oracle exempts that hub from P3 and P5 (K7), and no further
   disk is lost, until its rollback check ends.
 - A simulated power loss keeps modification times that were not synced.

@@ -37,9 +37,8 @@ hub approves a peer's mistake. Without the flag, one hub replaces the record aft
 it has merged all that they store. A dead hub's cap stays in that calculation.
 
 A network's first caps follow the same rule. We considered trusting the cap of a hub's first start, but a hub that first starts
-in a partition would then prune what the others saved. The cost: a new network that fills up before all its hubs have once
-been connected needs `--allow-shrink`, and `status` says so. That remains open:
-`tests/known_issues/test_storage_caps.py`. The simulated operator passed the flag in that case for a while, which hid it.
+in a partition would then prune what the others saved. Instead, the first limit needs all members but one, because two store
+every add. A new network that fills up [while two are missing](bugs/k4-first-cap-in-partition.md) can still need `--allow-shrink`.
 
 ## Who prunes
 
@@ -60,8 +59,29 @@ The limit assumes that replicas can fill every cap. Weighted placement does not:
 segments belong on the two small hubs. Other weights would fix that case, but move data at the upgrade, and help neither small
 samples nor a hub above its cap. So a full hub moves some replicas to hubs with space, and takes no moves until prunes have freed more.
 
-Counting a refused upload towards the limit made space for any segment, but [lost data](bugs/rt14-large-segments.md). Now a
-refusal only suspends the tolerance.
+## Space for an upload
+
+RT14, RM2, DH4 and seeds 271 and 427 had one cause: a prune follows only saved segments, and saving needs space. Where the
+segments are within the limit and no two hubs have space, nothing ever changes.
+
+| Option | Result |
+|---|---|
+| Count a refused upload towards the limit | [Lost data](bugs/rt14-large-segments.md) for invalid, abandoned and unsavable uploads. |
+| Suspend the tolerance for a retry, which waits for the prune | Helped only up to a tenth of a cap, and [pruned for an upload that was never saved](bugs/rm1-refusal-prunes-tolerance.md). |
+| Delete an unlisted replica while its site has the file | Rejected on paper. It needs a new confirmation and a new deletion, and ends only DH4. |
+| Save the retry above the cap, and let the ordinary prune follow | Chosen (`hub/cap_overrun.py`). It deletes nothing new, and no unsaved upload affects a prune. |
+
+The chosen option had been rejected on paper, because an interrupted upload would leave an unlisted replica above the cap.
+Two rules answer that. The first hub names its file only after the second has stored one. And the holder of a single, unlisted
+copy sends it to a full hub, so that it is listed and counts.
+
+A hub overruns its cap with one transfer at a time, and not while an excess awaits its prune, or while the reachable hubs could
+not hold what a prune would leave. A first version compared that with their whole caps, and in seed 552 left a hub above its cap;
+it now keeps the transit space. A segment of up to 2.5% of the cap also waits until the hub has deleted no replica for 20 s,
+so that an ordinary backlog stays under the cap.
+
+The cost: a hub can exceed its cap by a segment, or by its peers' unlisted single copies, until the next prune or move. If the
+segments are so large that two copies of each cannot be packed under the caps, that lasts until a later prune.
 
 ## Order
 

@@ -10,5 +10,6 @@
   removal alone thus never lowers the limit, and a lower limit is still adopted only if the segments fit it.
 - **Rejected on paper:** ending the dead hub's share when any hub joins, because a small hub would then lower the limit.
 - **Test:** `tests/simulation/test_cap_limits.py::test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement`.
-- **Still open:** a removal with `--abandon-last-copies` records no `successors`, so it has no pair. `status --check` names
-  the hub once the segments exceed the caps' limit, and repeating the removal with `--allow-shrink` ends its share.
+- **The first fix was incomplete:** a removal with `--abandon-last-copies` records no `successors`, and they include a replacement
+  that was added first. Every dead removal now records `peer_names`, the hubs that had started, and the pairing uses those.
+  Earlier releases ignore the field.
