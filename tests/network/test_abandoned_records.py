@@ -87,3 +87,12 @@ def test_import_reads_an_intact_quarantined_file(network):
 
     assert import_directory(network, hub, "--allow-site=site-1")["imported_count"] == 1
     assert len(network.hubs[0].find_segment_files(segment_id, "segments")) == 1
+
+
+def test_recall_fails_until_each_site_has_reported_since_the_removal(network):
+    network.sites[0].kill()
+    abandon_running_hubs(network)
+    preview = "prune", "--dry-run", "--site=site-1"
+    assert "since the removal: site-1" in network.run_admin_cli(*preview, expected_exit_code=1).stderr
+    network.sites[0].start()
+    wait_until(lambda: network.run_admin_cli(*preview, expected_exit_code=None).returncode == 0)

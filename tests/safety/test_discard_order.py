@@ -197,8 +197,15 @@ NO_COPY_OF_DISCARD = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("cause", ["full_list", "rebuilt_hubs"])
-@pytest.mark.parametrize("is_carried_over", [True, pytest.param(False, marks=NO_COPY_OF_DISCARD)])
+@pytest.mark.parametrize(
+    ("cause", "is_carried_over"),
+    [
+        ("full_list", True),
+        pytest.param("full_list", False, marks=NO_COPY_OF_DISCARD),
+        ("rebuilt_hubs", True),
+        ("rebuilt_hubs", False),
+    ],
+)
 def test_discard_that_no_hub_stores(run_scenario, monkeypatch, cause, is_carried_over):
     if cause == "full_list":
         monkeypatch.setattr("replayhub.site.discards.MAX_DISCARD_COUNT", 0)

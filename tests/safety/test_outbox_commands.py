@@ -13,7 +13,7 @@ from replayhub.client.receipts import Receipt
 from replayhub.names import UNKNOWN_NAME
 from replayhub.store.volume import DiskError
 from replayhub.transport.messages.agent import Flush
-from replayhub.transport.messages.safety import DiscardOutbox
+from replayhub.transport.messages.safety import DiscardOutbox, SetSchemaPolicy
 from tests.harness import create_arrays
 
 
@@ -149,3 +149,21 @@ def test_discard_selects_by_the_time_of_publication(world, run_command):
     assert run_command(outbox.command, "discard", "--since", times[2], "--until", times[1], "--yes").exit_code == 2
     run_command(outbox.command, "discard", "--since", times[1], "--until", times[2], "--yes")
     assert list(world.site.node.outbox.entries) == segment_ids[::2]
+
+
+def test_discard_does_not_examine_every_held_segment_for_each_deletion(world, monkeypatch):
+    segment_count, checked_ids = 40, []
+    world.site.node.outbox.capacity_bytes = 10**6
+    agent = world.open_agent()
+    world.partition_machines([world.site])
+    segment_ids = [agent.publish(create_arrays(), "liver").segment_id for _ in range(segment_count)]
+    world.call_node(world.hubs[0], SetSchemaPolicy(is_required=True))
+    world.site.crash()
+    world.network.dropped_pairs.clear()
+    world.site.start()
+    world.advance_time(60)
+    egress = world.site.node.egress
+    assert len(egress.held_ids) == segment_count
+    monkeypatch.setattr(egress, "is_held", lambda segment_id: checked_ids.append(segment_id) or True)
+    assert len(world.call_node(world.site, DiscardOutbox(segment_ids)).discarded_ids) == segment_count
+    assert len(checked_ids) < 10 * segment_count

@@ -38,21 +38,23 @@ def test_hub_names_the_matching_segments_after_its_restart_without_the_site(worl
     world.hubs[0].crash()
     world.hubs[0].start()
     world.advance_time(10)
-    assert list_abandoned(world, tasks=["liver"]) == AbandonedSegments([upload.id], [])
-    assert list_abandoned(world, tasks=["brain"]) == AbandonedSegments([], [])
+    assert list_abandoned(world, tasks=["liver"]) == AbandonedSegments([upload.id], [], [])
+    assert list_abandoned(world, tasks=["brain"]) == AbandonedSegments([], [], [])
 
 
 def test_truncated_report_is_named_until_its_segments_are_listed_again(world, monkeypatch):
     for module in ("site.abandoned_adds", "hub.recall_requests"):
         monkeypatch.setattr(f"replayhub.{module}.MAX_ABANDONED_ADD_COUNT", 1)
     upload = abandon_segment(world)
-    assert list_abandoned(world, tasks=["brain"]) == AbandonedSegments([], [world.site.name])
+    assert list_abandoned(world, tasks=["brain"]) == AbandonedSegments([], [world.site.name], [])
     world.run_coroutine(world.publish_segment(upload))
     world.advance_time(15)
-    assert list_abandoned(world) == AbandonedSegments([], [])
+    assert list_abandoned(world) == AbandonedSegments([], [], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DO4: a site that is down since the removal reports none")
-def test_result_is_not_empty_while_the_only_site_that_lists_a_segment_is_down(world):
-    abandon_segment(world, is_site_running=False)
-    assert list_abandoned(world) != AbandonedSegments([], [])
+def test_site_that_is_down_since_the_removal_is_named_until_it_reports(world):
+    upload = abandon_segment(world, is_site_running=False)
+    assert list_abandoned(world) == AbandonedSegments([], [], [world.site.name])
+    world.site.start()
+    world.advance_time(30)
+    assert list_abandoned(world) == AbandonedSegments([upload.id], [], [])

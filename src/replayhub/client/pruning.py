@@ -167,6 +167,12 @@ def check_abandoned_segments(client: NetworkClient, segment_filter: SegmentFilte
             f"Further segments that only removed hubs listed may match at {', '.join(site_names)}. Run 'replayhub hub "
             "import' for those hubs, or run 'replayhub list' at these sites and prune the matches by ID."
         )
+    unreported = [set(result.unreported_sites) for result in results.values() if result.unreported_sites is not None]
+    if unreported and (site_names := sorted(set.intersection(*unreported))):
+        raise ConflictError(
+            "These sites may deliver matching segments that only removed hubs listed, and have not reported since the "
+            f"removal: {', '.join(site_names)}. Start, resume, upgrade or revoke them, and run the command again."
+        )
 
 
 def wait_for_propagation(client: NetworkClient, hub_name: str) -> Propagation:

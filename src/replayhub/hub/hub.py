@@ -36,6 +36,7 @@ from replayhub.hub.removal_syncs import RemovalSyncs
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas import DISK_STALL_SECONDS, ReplicaStore
+from replayhub.hub.report_copies import ReportCopier
 from replayhub.hub.restoration import Restorer
 from replayhub.hub.schema_requests import SchemaRequests
 from replayhub.hub.scrub import LISTING_RETRY_SECONDS, Scrubber
@@ -111,11 +112,12 @@ class Hub(Node):
         )
         self.census = Census(self, self.replicas.index, self.surveyor, topology, self.scrubber.adopt_all_files)
         self.pass_monitor = PassMonitor()
-        self.readiness = Readiness(self, self.scrubber.adopt_all_files)
+        self.reports = SiteReports(self, self.author)
+        self.report_copier = ReportCopier(self, self.reports)
+        self.readiness = Readiness(self, self.scrubber.adopt_all_files, self.report_copier.restore_reports)
         self.disk_gossip = DiskGossip(self, disk_states, self.first_contacts, self.sync.check_peer_access)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
-        self.reports = SiteReports(self, self.author)
         self.retention = retention.Retention(
             self, self.author, self.reports, self.uploads, options.storage_cap, allow_shrink=options.allow_shrink
         )
@@ -157,6 +159,7 @@ class Hub(Node):
             replication.RegisterSite: Route(SITES, self.reports.handle_register),
             replication.StoreSiteReport: Route(SITES, self.reports.handle_store),
             replication.GetSiteReport: Route(SITES, self.reports.handle_get),
+            replication.CopySiteReport: Route(HUBS, self.reports.handle_copy, needs_readiness=False),
             status.GetStatus: Route(HUBS + SITES + OPERATORS, self._handle_get_status, needs_readiness=False),
             status.ListSegments: Route(SITES + OPERATORS, catalog.handle_list),
             admin.LookUpSegments: Route(OPERATORS, catalog.handle_look_up),
@@ -193,6 +196,7 @@ class Hub(Node):
         return [
             self.links.run_for_each(self.sync.maintain_link),
             self.links.run_for_each(self.removal_syncs.track_peer),
+            self.links.run_for_each(self.report_copier.follow_peer),
             self.rollback_check.run(progress.consume_change, max_unanswered_count=0),
             self.disk_gossip.run(),
             self.first_contacts.run(),
@@ -222,7 +226,7 @@ class Hub(Node):
         return self.authenticator.authenticate(token)
 
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
-        if isinstance(request, sync.GetRecords | replication.ReadSmallReplicas):
+        if isinstance(request, sync.GetRecords | replication.ReadSmallReplicas | replication.CopySiteReport):
             await self.sync.check_peer_access(principal)
         with act_for_principal(principal):
             return await super().handle_request(principal, request)

@@ -11,12 +11,15 @@ SALVAGE_INTERVAL_SECONDS = 0.5
 
 
 class Readiness:
-    def __init__(self, node: Node, reconcile_files: Callable[[], Awaitable[None]]) -> None:
+    def __init__(
+        self, node: Node, reconcile_files: Callable[[], Awaitable[None]], restore_reports: Callable[[], Awaitable[None]]
+    ) -> None:
         self.has_started = False
         self.salvage = CatalogSalvage(node)
         self._node = node
         self._links = node.links
         self._reconcile_files = reconcile_files
+        self._restore_reports = restore_reports
         self._exchange_counts: dict[str, int] = {}
 
     def get_not_ready_reason(self) -> str | None:
@@ -64,6 +67,7 @@ class Readiness:
             await asyncio.sleep(SALVAGE_INTERVAL_SECONDS)
         # R12: each record that this disk ever acknowledged is also on some other member, perhaps as pending there.
         # Every member has now sent all that it stores, and no damaged catalog holds more.
+        await self._restore_reports()
         await self._node.rollback_check.wait_for_reachable_hubs()  # A later answer would begin another recovery.
         await disk.finish_recovery(generation)
 

@@ -73,7 +73,7 @@ class RecallRequests:
             segment_ids.update(self._exclude_known([add.id for add in adds if request.filter.may_match(add)]))
             if len(adds) == MAX_ABANDONED_ADD_COUNT and self._catalog.settings.get_access_state(name) != "revoked":
                 truncated_sites.append(name)
-        return AbandonedSegments(sorted(segment_ids), truncated_sites)
+        return AbandonedSegments(sorted(segment_ids), truncated_sites, self._reports.list_sites_unaware_of_removals())
 
     async def handle_record_selectors(self, principal: Principal, request: RecordPruneSelectors) -> Empty:
         if self._catalog.settings.list_abandoned_hub_names():

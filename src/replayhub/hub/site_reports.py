@@ -12,7 +12,7 @@ from replayhub.catalog.dot_sets import DotSet
 from replayhub.catalog.records import Add
 from replayhub.catalog.settings import Credential, SiteRegistration
 from replayhub.concurrency import KeyedLock, get_time
-from replayhub.errors import ConflictError, LimitExceededError, PermissionDeniedError
+from replayhub.errors import ConflictError, InvalidRequestError, LimitExceededError, PermissionDeniedError
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.learned_sets import LearnedSets
 from replayhub.node.base import Node
@@ -20,8 +20,10 @@ from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.replication import (
     MAX_REPORTED_STATUS_BYTES,
     AgentHistory,
+    CopySiteReport,
     GetSiteReport,
     RegisterSite,
+    ReportCopy,
     SiteReport,
     StoreSiteReport,
 )
@@ -53,6 +55,7 @@ class _Summary(NamedTuple):
     site_time: float | None
     agent_names: list[str]  # Of this report and all earlier ones, oldest first. So a forged report removes none.
     abandoned_adds: list[Add]
+    abandoned_hub_names: list[str]
 
 
 def _summarize_report(report: _StoredReport, time: float) -> _Summary:
@@ -68,6 +71,7 @@ def _summarize_report(report: _StoredReport, time: float) -> _Summary:
         report.time,
         names,
         report.abandoned_adds,
+        report.abandoned_hub_names,
     )
 
 
@@ -108,14 +112,38 @@ class SiteReports:
                 report = _StoredReport(**asdict(request.report), root_hash=root_hash)
                 replaced = self._summaries.get(principal.name)
                 report.known_agent_names = replaced.agent_names[:MAX_KNOWN_NAME_COUNT] if replaced else []
-                await self._store_report(report)
+                await self._store_report(report, self._node.environment.get_wall_time())
             elif request.report.recovery_count < previous.version[0]:
                 previous.status.mirror_error = f"{self._node.name} holds a report from a later recovery of this site."
                 raise ConflictError(previous.status.mirror_error)
         return previous.disk if previous else None
 
-    async def _store_report(self, report: _StoredReport) -> None:
-        summary = _summarize_report(report, self._node.environment.get_wall_time())
+    def has_report(self, site_name: str) -> bool:
+        return site_name in self._summaries
+
+    async def handle_copy(self, _principal: Principal, request: CopySiteReport) -> ReportCopy | None:
+        rows = self._node.database.query("SELECT time, report FROM site_reports WHERE site = ?", request.site)
+        return ReportCopy(*rows[0]) if rows else None
+
+    async def adopt_copy(self, site_name: str, copy: ReportCopy) -> None:
+        """Store a peer's report if it is later. It keeps its time and credential, so a void report stays void."""
+        try:
+            report = msgspec.msgpack.decode(copy.data, type=_StoredReport)
+        except msgspec.DecodeError as error:
+            raise InvalidRequestError(f"The copy of the report of {site_name} is invalid: {error}.") from error
+        if report.status.name != site_name:
+            raise InvalidRequestError(f"The copy of the report of {site_name} is that of {report.status.name!r}.")
+        async with self._locks.hold(site_name):
+            if stored := self._summaries.get(site_name):
+                copied = _summarize_report(report, copy.time)
+                if (self._is_valid(copied), copied.version) <= (self._is_valid(stored), stored.version):
+                    return
+                names = dict.fromkeys([*stored.agent_names, *report.known_agent_names])
+                report.known_agent_names = list(names)[:MAX_KNOWN_NAME_COUNT]
+            await self._store_report(report, copy.time)
+
+    async def _store_report(self, report: _StoredReport, time: float) -> None:
+        summary = _summarize_report(report, time)
         if len(msgspec.msgpack.encode(summary.status)) > MAX_REPORTED_STATUS_BYTES:
             raise LimitExceededError(f"report.status exceeds the limit of {MAX_REPORTED_STATUS_BYTES} bytes.")
         for byte_count in summary.learned.import_cursors(self._node.catalog, report, summary.time):
@@ -157,6 +185,20 @@ class SiteReports:
     def get_abandoned_adds(self) -> dict[str, list[Add]]:
         return {summary.status.name: summary.abandoned_adds for summary in self._list_valid_summaries()}
 
+    def list_sites_unaware_of_removals(self) -> list[str]:
+        """Return the sites that may list abandoned adds, and have not reported them since every such removal."""
+        hub_names = set(self._settings.list_abandoned_hub_names())
+        aware_names = {
+            item.status.name for item in self._list_valid_summaries() if hub_names.issubset(item.abandoned_hub_names)
+        }
+        return [
+            name
+            for name in self._settings.list_site_names()
+            if hub_names
+            and name not in aware_names
+            and (self.has_report(name) or self._settings.get(SiteRegistration, name))
+        ]
+
     def get_unreported_seconds(self, connected_names: Container[str]) -> dict[str, float]:
         """A site that is not ready sends no report. Omit sites that have neither registered nor connected yet."""
         now, uptime_seconds = self._node.environment.get_wall_time(), get_time() - self._start_time
@@ -185,10 +227,14 @@ class SiteReports:
         return list(filter(None, map(self._get_valid_summary, sorted(self._summaries))))
 
     def _get_valid_summary(self, site_name: str) -> _Summary | None:
+        summary = self._summaries.get(site_name)
+        return summary if summary and self._is_valid(summary) else None
+
+    def _is_valid(self, summary: _Summary) -> bool:
         """A report is void once the credential that sent it is reissued or revoked."""
-        summary, credential = self._summaries.get(site_name), self._settings.get(Credential, site_name)
-        if summary is None or credential is None or self._settings.get_access_state(site_name) == "revoked":
-            return None
+        credential = self._settings.get(Credential, summary.status.name)
+        if credential is None or self._settings.get_access_state(summary.status.name) == "revoked":
+            return False
         if summary.root_hash in list_trusted_root_hashes(credential):
-            return summary
-        return summary if not summary.root_hash and summary.time > credential.time else None
+            return True
+        return not summary.root_hash and summary.time > credential.time

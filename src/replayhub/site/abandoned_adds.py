@@ -12,11 +12,13 @@ from replayhub.transport.messages.recovery import GetRemovalSync
 from replayhub.transport.messages.replication import MAX_ABANDONED_ADD_COUNT
 
 HEADS_TIMEOUT_SECONDS = 5.0
+MAX_HUB_NAME_COUNT = 256  # The limit of `SiteReport.abandoned_hub_names`.
 
 
 class AbandonedAdds:
     def __init__(self, node: Node) -> None:
         self.adds: list[Add] = []  # Hubs ignore those that they list, so a lagging hub's vector does no harm.
+        self.hub_names: list[str] = []  # The removals that preceded the search for `adds`.
         self._node = node
         self._catalog = node.catalog
 
@@ -31,7 +33,7 @@ class AbandonedAdds:
                 hub_head = max(response.heads.get(stream, 0) for response in responses.values())
                 if hub_head < head:
                     positions.update(catalog.get_positions(stream, hub_head + 1, head))
-            self.adds = await self._read_exclusive_adds(positions)
+            self.adds, self.hub_names = await self._read_exclusive_adds(positions), hub_names[:MAX_HUB_NAME_COUNT]
 
     async def _read_exclusive_adds(self, positions: BitMap64) -> list[Add]:
         """Return the first live adds at `positions` whose segment has no add elsewhere, as it has after an import."""

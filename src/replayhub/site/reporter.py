@@ -147,5 +147,6 @@ class Reporter:
             node.environment.get_wall_time(),
             removed_agents={name: next(iter(ids), None) for name, ids in removals.items()},
             abandoned_adds=self._abandoned.adds,
+            abandoned_hub_names=self._abandoned.hub_names,
             histories=histories,
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 from collections.abc import AsyncGenerator, Iterator
 
@@ -72,7 +73,9 @@ class Uploader:
         return f"{state} The last attempt failed: {entry.last_error}" if entry.last_error else state
 
     def _find_next(self) -> OutboxEntry | None:
-        entries = (entry for key, entry in self._outbox.entries.items() if key not in self._retries)
+        # Every worker calls this after each change of the outbox, so entries that a schema holds cost no Python call.
+        segment_ids = itertools.filterfalse(self._egress.held_ids.__contains__, self._outbox.entries)
+        entries = (self._outbox.entries[key] for key in segment_ids if key not in self._retries)
         return next(filter(self._is_idle, entries), None)
 
     def _is_idle(self, entry: OutboxEntry) -> bool:
@@ -80,6 +83,8 @@ class Uploader:
 
     def _find_arrival(self) -> IncomingSegment | None:
         """Return a publication in progress that can be uploaded without overtaking a queued segment."""
+        if not self._outbox.arrivals:
+            return None
         if sum(key not in self._retries for key in self._active_ids) >= UPLOAD_CONCURRENCY or self._find_next():
             return None
         return next((incoming for incoming in self._outbox.arrivals if incoming.id not in self._active_ids), None)

@@ -6,7 +6,7 @@ import msgspec
 
 from replayhub.catalog.records import Add
 from replayhub.names import Name, SegmentId
-from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, SegmentIds, Upload
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Names, Request, SegmentIds, Upload
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus, Timestamp
 from replayhub.transport.messages.sync import DiskVersion, HubState
 
@@ -146,6 +146,7 @@ class SiteReport(msgspec.Struct):
     abandoned_adds: Annotated[list[Add], msgspec.Meta(max_length=MAX_ABANDONED_ADD_COUNT)] = []  # No hub had them.
     void_cursors: PortableSets = {}  # Set by the hub: the `committed_cursors` of a void report, which may be forged.
     void_generation: Count = 0  # Set by the hub: the disk generation of a void report.
+    abandoned_hub_names: Names = []  # The removals that `abandoned_adds` accounts for.
 
     @property
     def version(self) -> tuple[int, int]:
@@ -156,6 +157,17 @@ class StoreSiteReport(Request[DiskVersion | None]):
     """Mirrors a site's cursors and status. The response is the disk version of the report that the hub held before."""
 
     report: SiteReport
+
+
+class ReportCopy(msgspec.Struct):
+    time: float  # When a hub received it from the site.
+    data: bytes  # As the hub stores it.
+
+
+class CopySiteReport(Request[ReportCopy | None]):
+    """Asks a peer for its stored report of `site`."""
+
+    site: Name
 
 
 class GetSiteReport(Request[SiteReport | None]):
