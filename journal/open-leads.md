@@ -41,7 +41,6 @@ Most of these were seen once, on an overloaded machine.
 
 - Five full hubs with caps of 1 MB stopped saving while two were down: after about 45 segments, or after about 20 if a
   third had restarted. The latter may be a cost of [EH7](bugs/eh7-rolled-back-hub-forgets-cap-vote.md)'s fix.
-- A discard of 10,050 held segments began deleting after about 2 minutes, at 8 files a second. Both runs timed out.
 - An injected I/O error on the catalog's log or `marker.next` gave a bare 500 once.
 - A site with a full disk answered 507 to reads of uncached segments, instead of relaying them.
 - `audit` dates a prune by one hub's clock, which made it 14 days wrong with skewed clocks.

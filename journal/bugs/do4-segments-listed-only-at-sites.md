@@ -9,8 +9,9 @@
   select them, because only hubs may supply records.
 - **Rejected:** a comparison of vectors at the hub. A site stays ahead after an import or a prune, so that check could
   never pass again.
-- **Open:** a site that has been down or suspended since the removal, or runs an earlier release, has reported none. A
-  check that every site has reported since was not tried.
+- **Second fix:** a site that had been down or suspended since the removal, or ran an earlier release, had reported none.
+  A report now names the removals that it accounts for. The prune exits with 1, and names each site whose report lacks one
+  at every upgraded hub. That costs two more optional fields, and a recall cannot be confirmed while such a site is down.
 - **Test:** `tests/network/test_abandoned_records.py` and `tests/simulation/test_abandoned_adds.py`.
 - **Cost:** one optional report field and one new request. After such a removal, each report takes one more call to each
   hub.
