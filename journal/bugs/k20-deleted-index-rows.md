@@ -9,3 +9,9 @@
   one that leaves its commit in the write-ahead log of a stopped node. Checking the index of all prunes at each start
   would cover a stopped node, but delays the start in proportion to the number of pruned IDs.
 - **Test:** `tests/known_issues/test_catalog_damage.py`, expected to fail.
+
+## Given up
+
+No disk fault or crash keeps the checksums valid, so this takes a program that edits the catalog. No check can exclude
+that: the same program can delete the prune record and lower its stream's head, which leaves the state of a site that has
+yet to receive the prune. Hubs refuse the upload in both cases. No fix for the index alone was tried.

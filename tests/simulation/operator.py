@@ -93,7 +93,11 @@ class SimulatedOperator:
         self._dead_removals.append(request)
         start_time = self._world.loop.time()
         while refusal := await self._request_change(request):
-            # Only the dead hub could end these four refusals.
+            # Only a dead hub could end these refusals.
+            if match := re.search(r"starting or recovering: (.+?)\. So", refusal):
+                request.abandon_last_copies |= any(
+                    not item.abandon_last_copies and item.name in match[1].split(", ") for item in self._dead_removals
+                )
             sealed = [other.node for other in self._world.hubs if other.node and other.node.follower.is_sealed]
             request.abandon_last_copies |= any(
                 hub.name in node.rollback_check.list_unanswered_hubs() for node in sealed

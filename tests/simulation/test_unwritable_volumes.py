@@ -103,3 +103,24 @@ def test_site_reports_a_pruned_file_until_it_can_delete_it(world, monkeypatch):
 
     world.advance_time(70)
     assert (volume.get_status(segment_id), list_problems()) == (None, [])
+
+
+def test_hub_downloads_no_replica_while_it_cannot_create_files(world, monkeypatch):
+    [segment_id] = world.add_segments(1)
+    world.advance_time(30)
+    hub, download_times = world.list_holders(segment_id)[0], []
+    download_segment = hub.node.fetcher.download_segment
+
+    async def record_download(*arguments):
+        download_times.append(world.loop.time())
+        await download_segment(*arguments)
+
+    monkeypatch.setattr(hub.node.fetcher, "download_segment", record_download)
+    with monkeypatch.context() as patch:
+        patch.setattr(hub.node.durable_files.volume, "create_temporary_file", raise_disk_error)
+        del hub.disk.durable.names[segment_id]
+        world.run_coroutine(hub.node.verify_durable_file(segment_id), hub)
+        world.advance_time(120)
+        assert len(download_times) == 1
+    world.advance_time(120)
+    assert hub in world.list_holders(segment_id)

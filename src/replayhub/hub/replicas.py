@@ -208,6 +208,9 @@ class ReplicaStore:
         if await self._revalidate_file(replica):
             return
         self._check_space(replica.size)
+        if self._files.get_creation_error():  # A download would repeat it only after a peer has begun to send.
+            async with self._files.create_incoming(replica.id, replica.size):
+                pass
         destination = DownloadDestination(
             lambda size: self.create_incoming(msgspec.structs.replace(replica, size=size)),
             lambda incoming: self.publish_replica(incoming, msgspec.structs.replace(replica, size=incoming.size)),
