@@ -42,7 +42,6 @@ Most of these were seen once, on an overloaded machine.
 - Five full hubs with caps of 1 MB stopped saving while two were down: after about 45 segments, or after about 20 if a
   third had restarted. The latter may be a cost of [EH7](bugs/eh7-rolled-back-hub-forgets-cap-vote.md)'s fix.
 - An injected I/O error on the catalog's log or `marker.next` gave a bare 500 once.
-- A site with a full disk answered 507 to reads of uncached segments, instead of relaying them.
 - `audit` dates a prune by one hub's clock, which made it 14 days wrong with skewed clocks.
 - At `91a5c58`, a NUL in `ca_bundle` gave a traceback.
 - In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.

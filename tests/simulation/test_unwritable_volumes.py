@@ -124,3 +124,14 @@ def test_hub_downloads_no_replica_while_it_cannot_create_files(world, monkeypatc
         assert len(download_times) == 1
     world.advance_time(120)
     assert hub in world.list_holders(segment_id)
+
+
+def test_site_with_a_full_disk_relays_an_uncached_segment(world, monkeypatch):
+    [segment_id] = world.add_segments(1)
+    world.advance_time(10)
+    cache, expected_content = world.site.node.cache, world.run_coroutine(read_segment(world, world.hubs[0], segment_id))
+    monkeypatch.setattr(cache.files.volume, "get_free_bytes", lambda: 0)
+    world.run_coroutine(cache.reclaim_space(0), world.site)
+    assert segment_id not in cache
+
+    assert world.run_coroutine(read_segment(world, world.site, segment_id)) == expected_content

@@ -11,7 +11,7 @@ import msgspec
 from replayhub.catalog.settings import Role, Setting
 from replayhub.catalog.vectors import count_missing
 from replayhub.concurrency import repeat_forever
-from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.errors import UnavailableError
 from replayhub.hub import audit_log, membership, retention
 from replayhub.hub.access import AccessRequests
 from replayhub.hub.authentication import Authenticator
@@ -31,7 +31,6 @@ from replayhub.hub.pass_monitor import PassMonitor
 from replayhub.hub.readiness import Readiness
 from replayhub.hub.recall_requests import RecallRequests
 from replayhub.hub.record_ties import TieBreaker
-from replayhub.hub.relay import open_relay
 from replayhub.hub.removal_syncs import RemovalSyncs
 from replayhub.hub.repair import Repairer
 from replayhub.hub.replica_index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
@@ -52,8 +51,9 @@ from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
+from replayhub.node.relay import open_file_or_relay
 from replayhub.node.schemas import enforce_schema
-from replayhub.store.volume import Chunk, DiskError
+from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import ChunkScheduler
 from replayhub.transport.messages import access, admin, recovery, replication, safety, status, sync
@@ -318,19 +318,11 @@ class Hub(Node):
             )
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
-        opening = self.open_segment_file(segment_id, may_fetch=not is_peer, may_relay=principal.role == "site")
+        opening = open_file_or_relay(self, segment_id, may_fetch=not is_peer, may_relay=principal.role == "site")
         async with pool.admit(principal.name), self.verify_on_disk_error(segment_id):
             if not is_peer:
                 await self.cache_filler.start_fill(principal.name, segment_id)
-            async with contextlib.AsyncExitStack() as stack:
-                try:
-                    source = await stack.enter_async_context(opening)
-                except StorageFullError:  # Only a download into the cache raises it.
-                    source = await stack.enter_async_context(open_relay(self, segment_id))
-                except DiskError:
-                    if is_peer or segment_id in self.cache or self.durable_files.volume.get_status(segment_id):
-                        raise  # A read of a local file failed, and not a download into the cache.
-                    source = await stack.enter_async_context(open_relay(self, segment_id))
+            async with opening as source:
                 yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
 
     async def verify_durable_file(self, segment_id: str) -> None:

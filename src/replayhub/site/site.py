@@ -15,6 +15,7 @@ from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
+from replayhub.node.relay import open_file_or_relay
 from replayhub.node.schemas import enforce_schema
 from replayhub.site import discards, outbox_monitor, prefetch, reporter
 from replayhub.site.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
@@ -233,7 +234,7 @@ class Site(Node):
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
         await self.rollback_check.wait_for_first_attempt()
         self.check_ready()
-        opening = self.open_segment_file(segment_id, may_fetch=True)
+        opening = open_file_or_relay(self, segment_id, may_fetch=True)
         async with self.read_pool.admit(principal.name), self.verify_on_disk_error(segment_id), opening as source:
             yield source
 

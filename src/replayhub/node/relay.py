@@ -1,16 +1,34 @@
-"""Streams a segment from a peer to a client without a file, for a hub whose cache is full or unwritable."""
+"""Streams a segment from a hub to a client without a file, for a node whose cache is full or unwritable."""
 
 import contextlib
 import functools
 from collections.abc import AsyncGenerator, AsyncIterator
 
-from replayhub.errors import InvalidRequestError, NotFoundError, UnavailableError
+from replayhub.errors import AuthenticationError, InvalidRequestError, NotFoundError, StorageFullError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.segment.verifier import SegmentVerifier
-from replayhub.store.volume import Chunk
+from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.service import Download, SegmentSource
+
+
+@contextlib.asynccontextmanager
+async def open_file_or_relay(
+    node: Node, segment_id: str, *, may_fetch: bool, may_relay: bool = False
+) -> AsyncIterator[SegmentSource]:
+    """Like `Node.open_segment_file`, but stream the segment if the cache cannot store its download."""
+    async with contextlib.AsyncExitStack() as stack:
+        try:
+            opening = node.open_segment_file(segment_id, may_fetch=may_fetch, may_relay=may_relay)
+            source = await stack.enter_async_context(opening)
+        except StorageFullError:  # Only a download into the cache raises it.
+            source = await stack.enter_async_context(open_relay(node, segment_id))
+        except DiskError:
+            if not may_fetch or segment_id in node.cache or node.durable_files.volume.get_status(segment_id):
+                raise  # A read of a local file failed, and not a download into the cache.
+            source = await stack.enter_async_context(open_relay(node, segment_id))
+        yield source
 
 
 @contextlib.asynccontextmanager
@@ -19,7 +37,7 @@ async def open_relay(node: Node, segment_id: str) -> AsyncIterator[SegmentSource
         for link in node.list_sources(segment_id):
             try:
                 download = await stack.enter_async_context(link.channel.get_segment(segment_id))
-            except (NotFoundError, UnavailableError):
+            except (NotFoundError, UnavailableError, AuthenticationError):  # The last is not about the client's token.
                 continue
             yield SegmentSource(download.size, functools.partial(_relay_chunks, node, link, segment_id, download))
             return
@@ -40,6 +58,9 @@ async def _relay_chunks(
                     yield withheld
                 withheld = bytes(selected)
             offset += len(chunk)
+            node.fetcher.downloaded_bytes += len(chunk)
+            if node.fetcher.rate_limiter:
+                await node.fetcher.rate_limiter.consume(len(chunk))
         verifier.finish()
     except InvalidRequestError as error:
         node.start_task(call_each([link], ReportCorruption(segment_id)))
