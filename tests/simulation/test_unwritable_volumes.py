@@ -135,3 +135,18 @@ def test_site_with_a_full_disk_relays_an_uncached_segment(world, monkeypatch):
     assert segment_id not in cache
 
     assert world.run_coroutine(read_segment(world, world.site, segment_id)) == expected_content
+
+
+def test_hub_serves_an_intact_copy_if_it_cannot_quarantine_its_damaged_replica(world, monkeypatch):
+    [segment_id] = world.add_segments(1)
+    world.advance_time(30)
+    hub = world.list_holders(segment_id)[0]
+    inode = hub.disk.durable.names[segment_id]
+    expected_content, inode.data = inode.data, inode.data[:-1] + bytes([inode.data[-1] ^ 1])
+    for method_name in ("quarantine_file", "create_temporary_file"):
+        monkeypatch.setattr(hub.node.durable_files.volume, method_name, raise_disk_error)
+    world.run_coroutine(hub.node.verify_durable_file(segment_id), hub)
+
+    for _ in range(2):  # The hub deletes the replica's row in between.
+        assert world.run_coroutine(read_segment(world, hub, segment_id)) == expected_content
+        world.advance_time(60)

@@ -43,7 +43,7 @@ class CacheFiller:
         return not self._active_sizes or sum(self._active_sizes.values()) + size <= self._node.get_cache_capacity()
 
     def _needs_fill(self, segment_id: str) -> bool:
-        is_local = self._node.durable_files.volume.get_status(segment_id) or self._node.cache.is_ready(segment_id)
+        is_local = self._node.durable_files.has_servable_file(segment_id) or self._node.cache.is_ready(segment_id)
         return not is_local and segment_id not in self._active_sizes
 
     async def _fill_cache(self, segment_id: str, slot: contextlib.AsyncExitStack) -> None:

@@ -328,7 +328,7 @@ class ReplicaStore:
                     return header
                 # A crash during an upload or an eviction also leaves a row without a file. Neither counted as a copy.
                 logger.warning("The replica of %s is missing or damaged, and will be fetched again.", segment_id)
-                await self._files.run_blocking(lambda: self._volume.quarantine_file(segment_id))
+                await self._files.quarantine_file(segment_id)
             except (DiskError, StorageFullError) as error:
                 # R5: this may be the last good copy. It stops counting, but stays until a verified file replaces it.
                 logger.warning("The replica of %s is unreadable, and will be fetched again. %s", segment_id, error)

@@ -187,7 +187,7 @@ class Node(abc.ABC):
         """
         self.catalog.check_not_pruned(segment_id)
         try:
-            file = self.durable_files.volume.open_file(segment_id)
+            file = self.durable_files.open_servable_file(segment_id)
         except DiskError:
             if segment_id not in self.cache:
                 raise
@@ -203,7 +203,7 @@ class Node(abc.ABC):
                     await self.fetcher.fetch_segment(segment_id)
                 is_cached = self.cache.is_ready(segment_id) or await self.cache.verify_entry(segment_id)
             self.catalog.check_not_pruned(segment_id)
-            file = (self.cache.files if is_cached else self.durable_files).volume.open_file(segment_id)
+            file = (self.cache.files if is_cached else self.durable_files).open_servable_file(segment_id)
         if file is None:
             raise NotFoundError(f"{self.name} does not hold segment {segment_id}.")
         with contextlib.closing(file):

@@ -25,7 +25,7 @@ async def open_file_or_relay(
         except StorageFullError:  # Only a download into the cache raises it.
             source = await stack.enter_async_context(open_relay(node, segment_id))
         except DiskError:
-            if not may_fetch or segment_id in node.cache or node.durable_files.volume.get_status(segment_id):
+            if not may_fetch or segment_id in node.cache or node.durable_files.has_servable_file(segment_id):
                 raise  # A read of a local file failed, and not a download into the cache.
             source = await stack.enter_async_context(open_relay(node, segment_id))
         yield source

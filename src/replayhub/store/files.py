@@ -13,7 +13,7 @@ from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT
 from replayhub.store.chunks import read_chunk
 from replayhub.store.incoming import IncomingSegment
-from replayhub.store.volume import DiskError, TemporaryFile, Volume
+from replayhub.store.volume import DiskError, FileStatus, ReadableFile, TemporaryFile, Volume
 
 MAX_TRANSFER_BLOCK_COUNT = 8
 CREATION_FAILURE_LIFETIME_SECONDS = 60.0  # An idle node makes no further attempt that would clear the failure.
@@ -30,6 +30,7 @@ class SegmentFiles:
         self.incoming_runner = TimedRunner(run_blocking)  # Its calls are short: one block, or one sync.
         self._creation_failure: tuple[float, str] | None = None  # The time and error, if the last creation failed.
         self._deletion_failure: tuple[str, str] | None = None  # The ID and error of one file, until its retry succeeds.
+        self._damaged_statuses: dict[str, FileStatus] = {}  # Of the damaged files that could not be quarantined.
 
     def get_creation_error(self) -> str | None:
         """Return the error of the last creation of a file, if that failed recently."""
@@ -103,11 +104,30 @@ class SegmentFiles:
             verifier, offset = SegmentVerifier(segment_id, file.size), 0
             while offset < file.size:  # Only bytes that were read can prove damage, so a short read skips none.
                 offset += await self.run_blocking(functools.partial(hash_chunk, offset))
-            return verifier.finish()
+            header = verifier.finish()
         except InvalidRequestError:
             return None
         finally:
             file.close()
+        self._damaged_statuses.pop(segment_id, None)
+        return header
+
+    async def quarantine_file(self, segment_id: str) -> None:
+        """Move a file that failed verification. If that raises, `is_known_damaged` is true until the file changes."""
+        if status := self.volume.get_status(segment_id):
+            self._damaged_statuses[segment_id] = status
+        await self.run_blocking(lambda: self.volume.quarantine_file(segment_id))
+        self._damaged_statuses.pop(segment_id, None)
+
+    def is_known_damaged(self, segment_id: str) -> bool:
+        status = self._damaged_statuses.get(segment_id)
+        return status is not None and status == self.volume.get_status(segment_id)
+
+    def has_servable_file(self, segment_id: str) -> bool:
+        return self.volume.get_status(segment_id) is not None and not self.is_known_damaged(segment_id)
+
+    def open_servable_file(self, segment_id: str) -> ReadableFile | None:
+        return None if self.is_known_damaged(segment_id) else self.volume.open_file(segment_id)
 
     def read_header(self, segment_id: str) -> SegmentHeader | None:
         """Block to read the unverified header of a file. Return None if it is missing, unreadable or invalid."""
