@@ -45,6 +45,8 @@ def read_text(path: Path) -> str:
         raise ConfigurationError(f"Cannot read {path}: {error.strerror}.") from error
     except UnicodeDecodeError as error:
         raise ConfigurationError(f"{path} is not UTF-8 text. Save it with the encoding UTF-8.") from error
+    except ValueError as error:
+        raise ConfigurationError(f"Cannot read {str(path)!r}: a path cannot contain a NUL character.") from error
 
 
 def load_toml(path: Path, config_type: type[S]) -> S:

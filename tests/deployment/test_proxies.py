@@ -11,6 +11,8 @@ import threading
 import pytest
 
 from replayhub.deployment.certificates import create_authority, issue_server_certificate
+from replayhub.deployment.hub_client import create_hub_client
+from replayhub.errors import ConfigurationError
 from replayhub.names import parse_address
 from tests.harness import compute_sorted_hashes, publish_saved, pull_segments, wait_until
 from tests.harness.access import invite_site, run_join, start_joined_site
@@ -118,3 +120,8 @@ def test_site_works_through_a_proxy_that_terminates_tls(start_network):
         start_joined_site(network, code, "st-marys", "--proxy-url", url, "--ca-bundle", ca_path)
 
         assert_sites_exchange_segments(network)
+
+
+def test_ca_bundle_with_a_nul_character_is_refused(tmp_path):
+    with pytest.raises(ConfigurationError, match="NUL character"):
+        create_hub_client("", ca_bundle=tmp_path / "a\0b")

@@ -1,9 +1,10 @@
 """What a recovering site takes from the reports of a credential that `site reissue` has replaced."""
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from replayhub.transport.messages.replication import GetSiteReport, StoreSiteReport
+from replayhub.transport.messages.replication import GetSiteReport, ReportCopy, StoreSiteReport
 from tests.harness import get_sorted_ids, pull_segments
 
 
@@ -42,6 +43,22 @@ def test_commits_and_rejections_stay_valid_only_if_every_reissue_keeps_cursors(w
         world.reissue_site_token(should_keep_cursors=should_keep_cursors)
     world.rebuild_site()
     assert get_sorted_ids(world.open_agent().pull()) == ([] if all(keep_flags) else sorted(segment_ids))
+
+
+@pytest.mark.parametrize("keep_flags", [[True], [True, True], [False, True], [True, False]])
+def test_report_of_0_1_0_for_a_reissued_site_stays_valid_only_if_every_reissue_keeps_cursors(world, keep_flags):
+    site = world.site
+    world.advance_time(10)
+    site.crash()
+    report = world.call_node(world.hubs[0], GetSiteReport(), site.name)
+    world.reissue_site_token()
+    reports = world.hubs[0].node.reports
+    copy = ReportCopy(world.hubs[0].node.environment.get_wall_time(), msgspec.msgpack.encode(report))
+    world.run_coroutine(reports.adopt_copy(site.name, copy), world.hubs[0])  # It has no `root_hash`.
+    assert reports.list_sites()
+    for should_keep_cursors in keep_flags:
+        world.reissue_site_token(should_keep_cursors=should_keep_cursors)
+    assert bool(reports.list_sites()) == all(keep_flags)
 
 
 def test_rejections_outlast_a_reissue_and_rebuild(world):

@@ -102,6 +102,18 @@ def test_unwritable_version_directory_does_not_prevent_a_suspension(create_netwo
     assert not is_token_accepted(network.hubs[0], read_token(network.sites[0]))
 
 
+def test_change_with_an_unwritable_version_directory_is_confirmed_only_if_all_hubs_but_one_answer(create_network):
+    network = create_network(4, 1)
+    start_connected_hubs(network.hubs[:3])
+    network.admin_kit.with_name("admin.toml.versions").touch()
+    arguments = ["site-1", "--hub", "hub-1", "--kit", str(network.admin_kit)]
+    site.command.main(["resume", *arguments], standalone_mode=False)
+    network.hubs[2].kill()
+    with pytest.raises(UnavailableError, match=r"made the change, but .* cannot be written"):
+        site.command.main(["suspend", *arguments], standalone_mode=False)
+    assert not is_token_accepted(network.hubs[0], read_token(network.sites[0]))
+
+
 def test_upgraded_hub_is_preferred(create_network, monkeypatch):
     network = create_network(2, 0)
     start_connected_hubs(network.hubs)
@@ -165,3 +177,19 @@ def test_reissue_that_may_void_the_cursors_refuses_to_keep_them(create_network, 
     network.hubs[1].kill()
     with pytest.raises(UnavailableError, match="needs two hubs"):
         invite_site(client, network.admin_kit, request, "hub-1")
+
+
+def test_hubs_that_missed_a_reissue_do_not_keep_the_cursors_that_it_voided(create_network):
+    network = create_network(4, 1, use_proxy=True)
+    network.partition_nodes(network.hubs[2:])
+    start_connected_hubs(network.hubs[:2])
+    start_connected_hubs(network.hubs[2:])
+    client = NetworkClient.from_admin_kit(network.admin_kit, 30)
+    invite_site(client, network.admin_kit, InviteSite("site-1", "", 600, is_reissue=True), "hub-1")
+    request = InviteSite("site-1", "", 600, is_reissue=True, should_keep_cursors=True)
+    with pytest.raises(UnavailableError, match="hub-3 lacks the latest reissue"):
+        invite_site(client, network.admin_kit, request, "hub-3")
+    for hub in network.hubs[:2]:
+        hub.kill()
+    with pytest.raises(UnavailableError, match="needs all hubs but one"):
+        invite_site(client, network.admin_kit, request, "hub-3")

@@ -2,14 +2,24 @@
 
 import asyncio
 import random
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
-from replayhub.catalog.settings import ColumnSchema, Credential, HubMember, SchemaPolicy, SiteAccess, TaskSchema
-from replayhub.errors import ConflictError, UnavailableError
+from replayhub.catalog.settings import (
+    ColumnSchema,
+    Credential,
+    HubMember,
+    SchemaPolicy,
+    SiteAccess,
+    Succession,
+    TaskSchema,
+)
+from replayhub.errors import AuthenticationError, ConflictError, StorageFullError, UnavailableError
 from replayhub.hub.access import AccessRequests
 from replayhub.transport.messages.access import InviteSite, JoinSite, ReplaceOperatorToken, SetSiteAccess
-from replayhub.transport.messages.admin import AddHub
+from replayhub.transport.messages.admin import AddHub, ListSettings
 from replayhub.transport.messages.safety import SetSchema, SetSchemaPolicy
 from replayhub.transport.tokens import hash_token
 from tests.harness.scripted_world import run_script
@@ -30,6 +40,17 @@ async def leave_pending(world, hub, request):
     world.partition_machines([hub])
     with pytest.raises(UnavailableError):
         await world.create_channel(hub).call(request)
+    assert hub.node.catalog.pending_heads
+
+
+async def leave_final_replacement_pending(world, hub, token):
+    """Store the record that a hub of an earlier release writes for `kit reissue`: it is never provisional."""
+    [credential] = [item for item in hub.node.catalog.settings.get_all(Credential).values() if item.role == "operator"]
+    succession = Succession((hub.node.clock.get_time(),), tuple(hub.node.catalog.settings.list_valid_nonces()))
+    credential = replace(credential, token_hashes=(hash_token(token),), epoch=1, succession=succession)
+    world.partition_machines([hub])
+    with pytest.raises(UnavailableError):
+        await hub.node.author.publish_settings([credential], credential.name, "test")
     assert hub.node.catalog.pending_heads
 
 
@@ -125,6 +146,45 @@ def test_abandoned_operator_token_loses_to_the_confirmed_one():
     run_script(script)
 
 
+@pytest.mark.parametrize(
+    "is_hub_upgraded",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AuthenticationError, reason="Operator lock-out: the record looks completed."
+            ),
+        ),
+    ],
+)
+def test_failed_reissue_by_an_earlier_command_loses_to_a_retry_with_another_token(is_hub_upgraded):
+    async def script(world):
+        if is_hub_upgraded:
+            await leave_pending(world, world.hubs[0], ReplaceOperatorToken(hash_token("abandoned")))
+        else:
+            await leave_final_replacement_pending(world, world.hubs[0], "abandoned")
+        await world.create_channel(world.hubs[1]).call(ReplaceOperatorToken(hash_token("new")))
+        await heal_partition(world)
+        assert {hub.node.authenticate("new").role for hub in world.hubs} == {"operator"}
+
+    run_script(script)
+
+
+def test_reissue_that_an_earlier_command_completes_by_using_its_token_beats_a_later_one():
+    async def script(world):
+        await leave_pending(world, world.hubs[0], ReplaceOperatorToken(hash_token("new")))
+        world.network.dropped_pairs.clear()
+        world.partition_machines(world.hubs[2:])
+        await world.wait_until(lambda: not world.hubs[0].node.catalog.pending_heads)
+        await world.create_channel(world.hubs[1], "new").call(ListSettings())
+        await world.create_channel(world.hubs[2]).call(ReplaceOperatorToken(hash_token("later")))
+        await heal_partition(world)
+        assert {hub.node.authenticate("new").role for hub in world.hubs} == {"operator"}
+
+    run_script(script, hub_count=4)
+
+
 def test_failed_replacement_that_arrives_before_its_retry_voids_no_later_grant():
     async def script(world):
         site_name = world.sites[0].name
@@ -167,7 +227,7 @@ def test_void_hubs_drain_before_their_removal(monkeypatch, earlier_release_names
 
     async def script(world):
         original_hubs = list(world.hubs)
-        await leave_pending(world, original_hubs[0], ReplaceOperatorToken(hash_token("new")))
+        await leave_final_replacement_pending(world, original_hubs[0], "new")
         added_hubs = [await add_hub(world, original_hubs[1], name) for name in ("hub-x", "hub-y")]
         world.partition_machines(original_hubs[:1])
         for hub in added_hubs:
@@ -198,6 +258,20 @@ def test_refused_join_does_not_consume_the_code():
             await world.create_channel(hub, "code").call(JoinSite(hash_token("first")))
         world.network.dropped_pairs.clear()
         await world.wait_until(hub.node.sync.has_peer)
+        await world.create_channel(hub, "code").call(JoinSite(hash_token("second")))
+        assert hub.node.authenticate("second").name == "joined"
+
+    run_script(script)
+
+
+def test_join_that_fails_on_a_full_disk_does_not_consume_the_code(monkeypatch):
+    async def script(world):
+        hub = world.hubs[0]
+        await world.create_channel(hub).call(InviteSite("joined", hash_token("code"), 600))
+        with monkeypatch.context() as patch:
+            patch.setattr(hub.node.catalog, "append_records", AsyncMock(side_effect=StorageFullError("Full.")))
+            with pytest.raises(StorageFullError):
+                await world.create_channel(hub, "code").call(JoinSite(hash_token("first")))
         await world.create_channel(hub, "code").call(JoinSite(hash_token("second")))
         assert hub.node.authenticate("second").name == "joined"
 

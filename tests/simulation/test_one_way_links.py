@@ -1,10 +1,12 @@
 """Records and second copies cross a link on which only one hub can dial."""
 
+import contextlib
 import logging
 
 import pytest
 
 from replayhub.catalog.settings import SchemaPolicy
+from replayhub.errors import UnavailableError
 from replayhub.transport.messages.safety import ListSchemas
 from tests.harness.scripted_world import list_segment_ids
 from tests.simulation.world import run_simulation
@@ -56,3 +58,22 @@ def test_prune_reaches_every_connected_hub_after_a_restart(world, dialled_indexe
     world.advance_time(15)
     world.apply_prune(segment_ids)
     assert not any(list_segment_ids(hub) for pair in open_pairs for hub in pair)
+
+
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_saving_continues_while_no_listener_takes_a_prune(world):
+    segment_ids, hubs = world.add_segments(1), world.hubs
+    world.network.refused_pairs |= {(hub.name, other.name) for hub in hubs[1:] for other in hubs}
+    world.network.refused_pairs |= {(world.site.name, hub.name) for hub in hubs[1:]}
+    hubs[0].crash()  # The listeners have dialled its present process, and would trust that.
+    hubs[0].start()
+    world.advance_time(15)
+    with contextlib.suppress(UnavailableError):
+        world.apply_prune(segment_ids)
+    upload = world.create_upload(100)
+    world.run_coroutine(world.publish_segment(upload))
+    world.advance_time(10)
+    assert upload.id in list_segment_ids(world.site)
+    world.network.refused_pairs.clear()
+    world.advance_time(15)
+    assert [list_segment_ids(machine) for machine in world.machines.values()] == [{upload.id}] * 5

@@ -20,7 +20,7 @@ from replayhub.transport.kit import Kit
 from replayhub.transport.messages.base import SEGMENTS_PATH, Upload, UploadResult
 from tests.harness import wait_until
 
-ESTABLISHED, LISTEN = 1, 10
+ESTABLISHED, CLOSE, LISTEN = 1, 7, 10
 SEGMENT_ID = "ab" * 32
 CHUNK, CHUNK_COUNT = bytes(1_000_000), 64
 
@@ -115,6 +115,14 @@ def test_failure_to_listen_is_raised(node):
 
     with socket.create_server(("127.0.0.1", node.port)), pytest.raises(ConfigurationError, match="already in use"):
         uvloop.run(serve())
+
+
+def test_certificate_reload_leaks_no_socket(node):
+    def use_node():
+        node.reload_certificate()
+        assert node.count_sockets(CLOSE) == 0
+
+    node.run_client(use_node)
 
 
 def test_download_outlives_a_certificate_reload(node, monkeypatch):

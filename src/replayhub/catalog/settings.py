@@ -71,6 +71,7 @@ class Invitation(msgspec.Struct, frozen=True):
     expiry_time: float
     is_addition: bool = False  # `site add` made it, not `site reissue`.
     trusted_root_hashes: tuple[str, ...] = ()  # Of earlier credentials that did not leak. Their reports stay valid.
+    trusted_report_time: float | None = None  # So do later reports that name no credential, as those of 0.1.0.
 
 
 class Authorization(msgspec.Struct, frozen=True):
@@ -87,6 +88,7 @@ class Succession(msgspec.Struct, frozen=True):
     ratified_nonces: tuple[int, ...]  # The grants of earlier tokens that were valid where this one replaced them.
     replaced_hashes: tuple[str, ...] = ()
     is_provisional: bool = False  # The operator has not yet confirmed that the kit holds this token.
+    is_confirmed_by_use: bool = False  # Its command sends no confirmation, so a request with this token counts as one.
 
 
 class Credential(Setting, frozen=True, kw_only=True):

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import msgspec
 
-from replayhub.catalog.settings import Credential
+from replayhub.catalog.settings import Credential, Settings
 from replayhub.client.network import HubConnection, NetworkClient
-from replayhub.client.ordered_changes import send_ordered_change
+from replayhub.client.ordered_changes import fetch_settings_by_hub, send_ordered_change
 from replayhub.config_files import load_toml, read_text, write_private_file
 from replayhub.deployment.config import NodeDirectory, SiteConfig
 from replayhub.deployment.hub_client import create_hub_client
@@ -71,6 +71,7 @@ def invite_site(
     hub, token, kit = client.select_ready_hub(hub_name), create_token(), client.kit
     if request.should_keep_cursors:
         _check_hubs_keep_cursors(client, hub)
+        _check_credential_is_current(client, hub.name, request.name)
     request = msgspec.structs.replace(request, token_hash=hash_token(token))
     expiry_time = send_ordered_change(client, kit_path, hub, request, (Credential, request.name))
     return JoinCode(kit.network_id, request.name, client.urls[hub.name], kit.ca_certificate, token), expiry_time
@@ -87,6 +88,26 @@ def _check_hubs_keep_cursors(client: NetworkClient, hub: HubConnection) -> None:
         )
     if errors and len(is_upgraded) == 1:  # A recovery reads all hubs but one, so it reads one of any two.
         raise UnavailableError(f"--keep-cursors needs two hubs, but only {hub.name} answers. Nothing was changed.")
+
+
+def _check_credential_is_current(client: NetworkClient, hub_name: str, site_name: str) -> None:
+    """`hub_name` trusts the reports of the credential that it knows, which a reissue that it missed may have voided.
+
+    Two hubs store each confirmed reissue, so all members but one show it.
+    """
+    epochs = {
+        name: Settings(settings).get_change_version(Credential, site_name)
+        for name, settings in fetch_settings_by_hub(client).items()
+    }
+    absent_names = sorted(client.urls.keys() - epochs.keys())
+    if len(absent_names) > 1 or hub_name in absent_names:
+        raise UnavailableError(
+            f"--keep-cursors needs all hubs but one. No answer from {', '.join(absent_names)}. Nothing was changed."
+        )
+    if epochs[hub_name] < max(epochs.values()):
+        raise UnavailableError(
+            f"{hub_name} lacks the latest reissue of {site_name}. Nothing was changed. Run the command again later."
+        )
 
 
 def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | None, ca_bundle: Path | None) -> None:

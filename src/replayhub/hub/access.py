@@ -1,14 +1,17 @@
 """Invitations, suspensions and token renewals. docs/security.md states how concurrent changes resolve."""
 
 import asyncio
+import contextlib
 
 import msgspec
 
 from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import Credential, HubMember, Invitation, RenewedToken, SiteAccess, Succession
-from replayhub.errors import ConflictError, LimitExceededError, NotFoundError
+from replayhub.concurrency import KeyedLock
+from replayhub.errors import AuthenticationError, ConflictError, LimitExceededError, NotFoundError, StorageFullError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.site_reports import list_trusted_root_hashes
+from replayhub.hub.authorization import act_for_principal
+from replayhub.hub.site_reports import get_trusted_report_time, list_trusted_root_hashes
 from replayhub.node.base import Node
 from replayhub.transport.messages.access import InviteSite, JoinSite, RenewToken, ReplaceOperatorToken, SetSiteAccess
 from replayhub.transport.messages.base import Empty
@@ -30,7 +33,9 @@ class AccessRequests:
         self._author = author
         self._tokens = TokenIndex(self._settings)
         self._renewal_lock = asyncio.Lock()
+        self._join_locks = KeyedLock()
         self._claimed_hashes: dict[Invitation, str] = {}
+        self._used_principal: Principal | None = None
 
     async def handle_invite(self, principal: Principal, request: InviteSite) -> float:
         existing = self._settings.get(Credential, request.name)
@@ -44,12 +49,14 @@ class AccessRequests:
         self._check_unused(request.token_hash)
         # Only this hub redeems the invitation, so its own clock sets the expiry time.
         expiry_time = self._get_wall_time() + request.lifetime_seconds
+        trusted = existing if request.should_keep_cursors else None
         invitation = Invitation(
             request.token_hash,
             self._hub_name,
             expiry_time,
             is_addition=not request.is_reissue,
-            trusted_root_hashes=list_trusted_root_hashes(existing) if existing and request.should_keep_cursors else (),
+            trusted_root_hashes=list_trusted_root_hashes(trusted) if trusted else (),
+            trusted_report_time=get_trusted_report_time(trusted) if trusted else None,
         )
         epoch = self._author.resolve_version(Credential, request.name, request.version)
         credential = Credential(name=request.name, role="site", token_hashes=(), epoch=epoch, invitation=invitation)
@@ -57,6 +64,10 @@ class AccessRequests:
         return invitation.expiry_time
 
     async def handle_join(self, principal: Principal, request: JoinSite) -> list[HubMember]:
+        async with self._join_locks.hold(principal.name):
+            return await self._redeem_invitation(principal, request)
+
+    async def _redeem_invitation(self, principal: Principal, request: JoinSite) -> list[HubMember]:
         credential = self._tokens.get_credential(principal.token_hash)
         invitation = credential.invitation
         assert invitation is not None
@@ -67,11 +78,17 @@ class AccessRequests:
             self._author.check_writable()  # A refusal that stores no record must not claim the invitation.
             # Single use: no other hub redeems this invitation, and this one claims it before its first await. The claim
             # outlasts a failed publication, whose record may still take effect.
+            is_first_claim = invitation not in self._claimed_hashes
             if self._claimed_hashes.setdefault(invitation, request.token_hash) == request.token_hash:
                 credential = msgspec.structs.replace(
                     credential, token_hashes=(request.token_hash,), expiry_time=self._get_new_expiry_time()
                 )
-                await self._author.publish_settings([credential], principal.name, "used its join code")
+                try:
+                    await self._author.publish_settings([credential], principal.name, "used its join code")
+                except StorageFullError:
+                    if is_first_claim:  # The write was rolled back, and no other request has stored a record.
+                        del self._claimed_hashes[invitation]
+                    raise
         if request.token_hash not in credential.token_hashes:
             raise ConflictError(
                 f"This join code was already used. Ask the operator to run 'replayhub site reissue {principal.name}'."
@@ -104,13 +121,10 @@ class AccessRequests:
         return Empty()
 
     async def handle_replace_operator_token(self, principal: Principal, request: ReplaceOperatorToken) -> Empty:
-        credential = self._tokens.get_credential(principal.token_hash)
-        succession = credential.succession or Succession((), ())
-        if request.token_hash == principal.token_hash:
-            if not succession.is_provisional:
-                return Empty()
-            succession = msgspec.structs.replace(succession, is_provisional=False)
-        else:
+        """The first record is always provisional: if it stays pending, the operator may abandon its token."""
+        if request.token_hash != principal.token_hash:
+            credential = self._tokens.get_credential(principal.token_hash)
+            succession = credential.succession or Succession((), ())
             self._check_unused(request.token_hash)
             if request.token_hash in succession.replaced_hashes:
                 raise ConflictError("token_hash belongs to a replaced token. Delete the kit's .next file, and retry.")
@@ -118,15 +132,50 @@ class AccessRequests:
                 (*succession.replacement_times, self._clock.get_time()),
                 succession.ratified_nonces,
                 (*succession.replaced_hashes, *credential.token_hashes),
-                request.is_provisional,
+                is_provisional=True,
+                is_confirmed_by_use=not request.is_provisional,
             )
             epoch = credential.epoch + 1
             credential = msgspec.structs.replace(credential, token_hashes=(request.token_hash,), epoch=epoch)
+            await self._publish_succession(credential, succession, request.reason)
+            if request.is_provisional:
+                return Empty()
+        await self._confirm_replacement(request.token_hash, request.reason)
+        return Empty()
+
+    def record_operator_request(self, principal: Principal) -> None:
+        """A command of an earlier release completes a failed reissue merely by using the new token."""
+        credential = self._settings.get(Credential, principal.name)
+        succession = credential and principal.token_hash in credential.token_hashes and credential.succession
+        if succession and succession.is_provisional and succession.is_confirmed_by_use:
+            self._used_principal = principal
+            self._catalog.changed.notify()
+
+    async def confirm_used_token(self) -> None:
+        await self._catalog.changed.wait_until(lambda: self._used_principal and not self._has_pending_settings())
+        principal = self._used_principal
+        assert principal is not None
+        with contextlib.suppress(AuthenticationError):  # The token has been replaced since.
+            credential = self._tokens.get_credential(principal.token_hash)
+            await self._confirm_replacement(principal.token_hash, credential.reason)
+        if self._used_principal == principal:
+            self._used_principal = None
+
+    async def _confirm_replacement(self, token_hash: str, reason: str) -> None:
+        credential = self._tokens.get_credential(token_hash)
+        if credential.succession and credential.succession.is_provisional:
+            succession = msgspec.structs.replace(credential.succession, is_provisional=False)
+            with act_for_principal(Principal("operator", credential.name, token_hash)):
+                await self._publish_succession(credential, succession, reason)
+
+    async def _publish_succession(self, credential: Credential, succession: Succession, reason: str) -> None:
         nonces = {*succession.ratified_nonces, *self._settings.list_valid_nonces()}
         succession = msgspec.structs.replace(succession, ratified_nonces=tuple(sorted(nonces)))
         credential = msgspec.structs.replace(credential, succession=succession)
-        await self._author.publish_settings([credential], principal.name, request.reason)
-        return Empty()
+        await self._author.publish_settings([credential], credential.name, reason)
+
+    def _has_pending_settings(self) -> bool:
+        return any(get_kind(stream) == Kind.SETTING for stream in self._catalog.pending_heads)
 
     async def announce_start(self) -> None:
         """Set `has_started` for added hubs as soon as they can take replicas. Earlier releases do not set their own."""
@@ -137,7 +186,7 @@ class AccessRequests:
     def _list_unannounced_hubs(self) -> list[Credential]:
         """Consider this hub, and the peers that it has dialled, which takes their certificate from `ca.key`."""
         peer_names = [link.name for link in self._links.list_reachable() if link.completed_sync]
-        if not peer_names or any(get_kind(stream) == Kind.SETTING for stream in self._catalog.pending_heads):
+        if not peer_names or self._has_pending_settings():
             return []
         credentials = filter(None, (self._settings.get(Credential, name) for name in (self._hub_name, *peer_names)))
         return [item for item in credentials if item.authorization and item.token_hashes and not item.has_started]

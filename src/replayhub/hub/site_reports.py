@@ -81,6 +81,12 @@ def list_trusted_root_hashes(credential: Credential) -> tuple[str, ...]:
     return *credential.token_hashes, *earlier_hashes, *([""] if credential.epoch == 0 else [])
 
 
+def get_trusted_report_time(credential: Credential) -> float:
+    """Return the time after which a stored report without a `root_hash` is valid under `credential`."""
+    earlier_time = credential.invitation.trusted_report_time if credential.invitation else None
+    return credential.time if earlier_time is None else earlier_time
+
+
 class SiteReports:
     def __init__(self, node: Node, author: RecordAuthor) -> None:
         node.database.create_tables(_SCHEMA)
@@ -237,4 +243,4 @@ class SiteReports:
             return False
         if summary.root_hash in list_trusted_root_hashes(credential):
             return True
-        return not summary.root_hash and summary.time > credential.time
+        return not summary.root_hash and summary.time > get_trusted_report_time(credential)

@@ -194,10 +194,20 @@ class HubSync:
             await self._node.links.changed.wait_until(lambda: link.is_up)
             await asyncio.sleep(POLL_SECONDS)  # After an outage, the peer needs this long to dial again.
             return
-        peer_heads, heads = link.heads, self.get_stored_heads()
-        if peer_heads is not None and not covers(peer_heads, heads):
-            runs, _ = read_delta(self._catalog, heads, peer_heads, SYNC_ID_LIMIT)
-            await self._node.follower.exchange_records(link, id_limit=0, runs=runs)
-            if link.heads != peer_heads:
-                return
-        await self._catalog.changed.wait(POLL_SECONDS)
+        if await self._push_records(link, self.get_stored_heads()):
+            return
+        # A peer that cannot verify this hub takes no prune, and no add behind one. R9 allows omitting a pending prune:
+        # it has not taken effect at this hub, so it explains no gap.
+        add_heads = {key: head for key, head in self._catalog.pending_heads.items() if get_kind(key) == Kind.ADD}
+        has_other_records = len(add_heads) < len(self._catalog.pending_heads)
+        if not (has_other_records and await self._push_records(link, self._catalog.vector.heads | add_heads)):
+            await self._catalog.changed.wait(POLL_SECONDS)
+
+    async def _push_records(self, link: HubLink, offered_heads: Heads) -> bool:
+        """Offer the records up to `offered_heads` that the peer lacks, and return whether its vector has changed."""
+        peer_heads = link.heads
+        if peer_heads is None or covers(peer_heads, offered_heads):
+            return False
+        runs, _ = read_delta(self._catalog, offered_heads, peer_heads, SYNC_ID_LIMIT)
+        await self._node.follower.exchange_records(link, id_limit=0, runs=runs)
+        return link.heads != peer_heads

@@ -8,6 +8,7 @@ repeated message harmless.
 import asyncio
 import contextlib
 import itertools
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn, Protocol
 
@@ -23,7 +24,6 @@ RESPONSE_TIMEOUT_SECONDS = 1.5
 MAX_RESPONSE_TIMEOUT_SECONDS = 30.0
 RECONNECT_INTERVAL_SECONDS = 0.4
 PING_TIMEOUT_SECONDS = (2.0, 2.0, 2.0, 2.0, 8.0)
-CONCURRENT_PING_SECONDS = 10.0
 SINGLE_PING_TIMEOUT_SECONDS = 8.0
 SYNC_ID_LIMIT = 4096
 EXCHANGES_PER_ROUND_TRIP_SAMPLE = 32
@@ -58,7 +58,7 @@ class CatalogFollower:
         link: HubLink,
         poll: Callable[[HubLink], Awaitable[object]],
         is_saturated: Callable[[], bool] = lambda: False,
-        has_other_hub: Callable[[], bool] = lambda: False,
+        get_back_off_seconds: Callable[[], float] = lambda: math.inf,
     ) -> NoReturn:
         """Call `poll` repeatedly, and reconnect after each failure."""
         while True:
@@ -71,7 +71,7 @@ class CatalogFollower:
                 if isinstance(error, UnreachableError):
                     # Where pings succeed and exchanges keep timing out, the link is slow rather than broken.
                     self._timeouts[link.name] = min(MAX_RESPONSE_TIMEOUT_SECONDS, 2 * self._get_timeout(link))
-                    await _wait_until_reachable(link, is_saturated, has_other_hub)
+                    await _wait_until_reachable(link, is_saturated, get_back_off_seconds)
                 else:
                     await asyncio.sleep(RECONNECT_INTERVAL_SECONDS)
 
@@ -148,14 +148,14 @@ class CatalogFollower:
 
 
 async def _wait_until_reachable(
-    link: HubLink, is_saturated: Callable[[], bool], has_other_hub: Callable[[], bool]
+    link: HubLink, is_saturated: Callable[[], bool], get_back_off_seconds: Callable[[], float]
 ) -> None:
     """Start pings at a fixed interval without waiting for earlier ones, whose packets may have been dropped.
 
     While this node's link `is_saturated`, they are more likely queued, and each further ping would open a connection.
-    A node that `has_other_hub` sends one at a time after a while: a paused hub must later accept every connection.
+    After `get_back_off_seconds`, send one at a time: a paused hub must later accept every connection.
     """
-    answered, back_off_time = asyncio.Event(), get_time() + CONCURRENT_PING_SECONDS
+    answered, start_time = asyncio.Event(), get_time()
 
     async def ping_hub(timeout_seconds: float) -> None:
         try:
@@ -169,7 +169,7 @@ async def _wait_until_reachable(
     try:
         for timeout_seconds in itertools.cycle(PING_TIMEOUT_SECONDS):
             pings = [ping for ping in pings if not ping.done()]
-            if not (is_saturated() or (get_time() > back_off_time and has_other_hub())):
+            if not (is_saturated() or get_time() - start_time > get_back_off_seconds()):
                 pings.append(asyncio.create_task(ping_hub(timeout_seconds)))
             elif not pings:
                 single_timeout_seconds = MAX_RESPONSE_TIMEOUT_SECONDS if is_saturated() else SINGLE_PING_TIMEOUT_SECONDS

@@ -18,6 +18,8 @@ logger = logging.getLogger(__name__)
 
 BATCHING_DELAY_SECONDS = 0.05
 STANDBY_POLL_SECONDS = (2.0, 3.0)
+SERVED_PING_BACK_OFF_SECONDS = 10.0
+UNSERVED_PING_BACK_OFF_SECONDS = 30.0
 CATCH_UP_POLL_SECONDS = 0.25
 CATCH_UP_ID_LIMIT = 64
 DISTANCE_STEP_SECONDS = 0.02  # Smaller differences are mostly noise.
@@ -44,7 +46,11 @@ class CatalogMirror:
         return sorted(self._node.links.list_reachable(), key=get_rank)
 
     async def maintain_link(self, link: HubLink) -> None:
-        await self._node.follower.follow_hub(link, self._poll_hub, self._node.throughput.is_saturated, self._is_served)
+        is_saturated = self._node.throughput.is_saturated
+        await self._node.follower.follow_hub(link, self._poll_hub, is_saturated, self._get_back_off_seconds)
+
+    def _get_back_off_seconds(self) -> float:
+        return SERVED_PING_BACK_OFF_SECONDS if self._is_served() else UNSERVED_PING_BACK_OFF_SECONDS
 
     def _is_served(self) -> bool:
         """Return whether this site is ready, and reaches a hub that has a peer."""

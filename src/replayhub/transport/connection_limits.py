@@ -13,12 +13,15 @@ import resource
 import select
 import socket
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NoReturn
 
 from replayhub.concurrency import get_time
 from replayhub.transport.descriptors import (
+    DescriptorReserve,
     borrow_sockets,
+    discard_queued_connections,
     get_remote_address,
     has_free_descriptor_below,
     list_descriptors,
@@ -36,6 +39,7 @@ PROBE_INTERVAL_SECONDS = 0.02
 IDLE_PROBE_INTERVAL_SECONDS = 1.0
 MAX_UNSCANNED_COUNT = 128  # This many new descriptors cause an early scan.
 LOG_INTERVAL_SECONDS = 60.0
+EXHAUSTION_TIMEOUT_SECONDS = 10.0
 
 
 @dataclass(slots=True)
@@ -65,6 +69,7 @@ class ConnectionLimiter:
         self._retained_count = MAX_UNSCANNED_COUNT  # The descriptors of any kind that the last scan left open.
         self._next_log_time = 0.0
         self._listeners = select.epoll()  # Readable while a connection waits to be accepted.
+        self._listener_descriptors: list[int] = []
 
     def is_anonymous(self, address: str) -> bool:
         connection = self._connections.get(address)
@@ -75,35 +80,65 @@ class ConnectionLimiter:
 
     async def enforce_limits(self, port: int) -> NoReturn:
         """Scan periodically, and early if descriptors are being allocated quickly."""
-        while True:
-            descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-            max_count = min(MAX_CONNECTION_COUNT, descriptor_limit // 2)
-            try:
-                descriptors = list_descriptors()
-            except OSError as error:
-                # Granian closes no handshake while `accept` fails, and an orderly shutdown needs descriptors too.
-                # Whatever was acknowledged is already durable.
-                message = "Exiting, because the open files cannot be listed: %s. Raise their limit, which is %d."
-                logger.critical(message, error.strerror, descriptor_limit)
-                os._exit(1)
-            is_paused = len(descriptors) > self._retained_count + max_count * ANONYMOUS_FRACTION
-            self._close_excess(self._scan_sockets(descriptors, port, is_paused=is_paused), port, max_count)
-            next_scan_time = get_time() + (0.0 if is_paused else SCAN_INTERVAL_SECONDS)
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-            while get_time() < next_scan_time and has_free_descriptor_below(self._retained_count + MAX_UNSCANNED_COUNT):
-                # Granian can accept single connections before this loop sees them, so the wait needs a timeout.
-                await wait_until_readable(self._listeners.fileno(), IDLE_PROBE_INTERVAL_SECONDS)
-                await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+        with contextlib.closing(DescriptorReserve()) as reserve:
+            while True:
+                descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+                max_count = min(MAX_CONNECTION_COUNT, descriptor_limit // 2)
+                try:
+                    descriptors = list_descriptors()
+                except OSError:
+                    await self._recover_descriptors(reserve, port, descriptor_limit, max_count)
+                    continue
+                is_paused = len(descriptors) > self._retained_count + max_count * ANONYMOUS_FRACTION
+                self._close_excess(self._scan_sockets(descriptors, port, is_paused=is_paused), port, max_count)
+                reserve.refill(descriptor_limit - len(descriptors))
+                await self._wait_for_next_scan(0.0 if is_paused else SCAN_INTERVAL_SECONDS)
 
-    def _scan_sockets(self, descriptors: list[int], port: int, *, is_paused: bool) -> dict[str, int]:
+    async def _wait_for_next_scan(self, interval_seconds: float) -> None:
+        next_scan_time = get_time() + interval_seconds
+        await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+        while get_time() < next_scan_time and has_free_descriptor_below(self._retained_count + MAX_UNSCANNED_COUNT):
+            # Granian can accept single connections before this loop sees them, so the wait needs a timeout.
+            await wait_until_readable(self._listeners.fileno(), IDLE_PROBE_INTERVAL_SECONDS)
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+    async def _recover_descriptors(
+        self, reserve: DescriptorReserve, port: int, descriptor_limit: int, max_count: int
+    ) -> None:
+        """Return once descriptors can be listed again. Exit if that takes over EXHAUSTION_TIMEOUT_SECONDS.
+
+        Granian closes no unfinished handshake until `accept` reports an empty queue, and that report needs a free
+        descriptor. Reserved ones are released singly, because Granian takes all that are free while its queue lasts.
+        """
+        deadline = get_time() + EXHAUSTION_TIMEOUT_SECONDS
+        while True:
+            accepted = self._scan_sockets(range(descriptor_limit), port, is_paused=True)
+            self._close_excess(accepted, port, max_count)
+            reserve.release_descriptor()
+            for listener in borrow_sockets(self._listener_descriptors, port):
+                discard_queued_connections(listener)
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            try:
+                list_descriptors()
+            except OSError as error:
+                if get_time() > deadline:
+                    # An orderly shutdown needs descriptors too. Whatever was acknowledged is already durable.
+                    message = "Exiting, because the open files cannot be listed: %s. Raise their limit, which is %d."
+                    logger.critical(message, error.strerror, descriptor_limit)
+                    os._exit(1)
+            else:
+                return
+
+    def _scan_sockets(self, descriptors: Sequence[int], port: int, *, is_paused: bool) -> dict[str, int]:
         """Pause or resume the listeners, and return the descriptor of each connection."""
         accepted: dict[str, int] = {}
-        self._retained_count = len(descriptors)
+        self._retained_count, self._listener_descriptors = len(descriptors), []
         for borrowed in borrow_sockets(descriptors, port):
             self._retained_count -= 1
             with contextlib.suppress(OSError):
                 if borrowed.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
                     set_paused(borrowed, is_paused=is_paused)
+                    self._listener_descriptors.append(borrowed.fileno())
                     self._listeners.register(borrowed, select.EPOLLIN)  # Raises FileExistsError in later scans.
                     continue
                 accepted[address := get_remote_address(borrowed)] = borrowed.fileno()

@@ -11,6 +11,28 @@ from replayhub.concurrency import Signal
 IP_MINTTL = 21
 IPV6_MINHOPCOUNT = 73
 MAX_TTL = 255
+RESERVED_DESCRIPTOR_COUNT = 16
+
+
+class DescriptorReserve:
+    """Descriptors that are held only so that they can be freed when the process has no other."""
+
+    def __init__(self) -> None:
+        self._descriptors: list[int] = []
+
+    def refill(self, free_count: int) -> None:
+        """Reserve nothing while `free_count` is low, because a recovery may still need the released descriptors."""
+        with contextlib.suppress(OSError):
+            while len(self._descriptors) < RESERVED_DESCRIPTOR_COUNT < free_count // 2:
+                self._descriptors.append(os.eventfd(0))
+
+    def release_descriptor(self) -> None:
+        if self._descriptors:
+            os.close(self._descriptors.pop())
+
+    def close(self) -> None:
+        while self._descriptors:
+            self.release_descriptor()
 
 
 def has_free_descriptor_below(threshold: int) -> bool:
@@ -66,3 +88,10 @@ def set_paused(target: socket.socket, *, is_paused: bool) -> None:
     target.setsockopt(socket.IPPROTO_IP, IP_MINTTL, min_ttl)
     if target.family == socket.AF_INET6:
         target.setsockopt(socket.IPPROTO_IPV6, IPV6_MINHOPCOUNT, min_ttl)
+
+
+def discard_queued_connections(listener: socket.socket) -> None:
+    """Close the connections that wait at the non-blocking `listener`. This needs one free descriptor."""
+    with contextlib.suppress(OSError):
+        for _ in range(socket.SOMAXCONN):
+            listener.accept()[0].close()

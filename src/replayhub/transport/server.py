@@ -7,6 +7,7 @@ event loop.
 
 import asyncio
 import contextlib
+import os
 import socket
 import ssl
 from collections.abc import AsyncIterator
@@ -15,6 +16,7 @@ from typing import Any
 
 from granian.constants import HTTPModes, SSLProtocols
 from granian.http import HTTP1Settings
+from granian.net import SocketSpec  # type: ignore[attr-defined]
 from granian.server.embed.asyncio import Server
 
 from replayhub.config_files import read_text
@@ -33,6 +35,14 @@ def _ignore_late_shutdown(loop: asyncio.AbstractEventLoop, context: dict[str, An
     """A server whose last connection ends after SHUTDOWN_TIMEOUT_SECONDS resolves an already cancelled future."""
     if not isinstance(context.get("exception"), asyncio.InvalidStateError):
         loop.default_exception_handler(context)
+
+
+class _Server(Server):
+    def _init_shared_socket(self) -> None:
+        """Bind a socket to test the address, as Granian does, but close it: `SocketHolder` never closes its socket."""
+        specification = SocketSpec(self.bind_addr, self.bind_port, self.backlog)
+        os.close(specification.build().get_fd())
+        self._ssp = specification  # type: ignore[assignment]
 
 
 class Endpoint:
@@ -118,7 +128,7 @@ class Endpoint:
             await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_SECONDS)
 
     def _create_server(self, application: Application) -> Server:
-        return Server(
+        return _Server(
             application,
             address=self._ip_address,
             port=self.port,
