@@ -23,7 +23,8 @@ The burst: three processes on loopback each open 10,000 connections as fast as t
 
 The wrong guess was that a socket is closed soon after its shutdown. Granian's TLS listener accepts up to 64 connections
 for each handshake that it finishes. Once `accept` fails for lack of descriptors, it sleeps and accepts again before it
-polls any handshake. So the inflow has to stop first, and a node that runs out nevertheless exits, to be restarted.
+polls any handshake. So the inflow has to stop first. A node that runs out nevertheless
+[empties the queues itself](bugs/k31-descriptor-exhaustion.md).
 
 `IP_MINTTL` pauses a listener without privileges and without Granian's knowledge. A connection that is established
 during the pause inherits it, so the scan clears it on every new connection.

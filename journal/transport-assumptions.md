@@ -59,6 +59,5 @@ probe after 2 s. A shorter response timeout was rejected: it would also end call
 
 - pyreqwest returns nothing until its buffer of 512 KiB is full (`response/internal/body_reader.rs`). So a download
   below 17 kB/s counts as stalled.
-- Granian leaks one bound socket for each server that it starts (`SocketHolder` in `net.rs`): at most 8 per renewal.
 - A connection that is accepted just as a pause ends can stay paused until the next scan, for up to 5 s. Not reproduced.
 - urllib3 sets ALPN on the shared context for each connection (`util/ssl_.py`), without a lock. No failure was seen.

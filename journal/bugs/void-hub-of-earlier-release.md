@@ -7,3 +7,10 @@
 - **Test:** `test_void_hubs_drain_before_their_removal` in `tests/simulation/test_change_order.py`.
 - **Cost:** Up to one record from each member for each added hub. A void hub that no upgraded hub has dialled is still
   removed at once, because it looks like one that a stolen token added. `hub import` recovers its disk.
+
+## Given up
+
+In `91a5c58`, `_resolve_grant` reads every void hub as removed, and the void hub itself runs that code, so it starts no drain.
+An upgraded hub that has never dialled it has the same records as for a hub that a stolen token added and never started.
+Keeping that one a member would leave the thief a valid hub token. 0.1.0 records no authorization, so its additions are never void.
+A failed reissue at an upgraded hub [voids nothing](operator-lock-out.md), whichever release the command has.
