@@ -12,11 +12,9 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - A rebuilt hub with a lower cap may refuse to start after a kill during its recovery. DH2's fix may cover that.
 - Unlisted replicas that the schemas refuse count towards no limit, so they can fill the transit space until they are pruned by ID.
 - `DiskStateCopies.restore_states` may replace current states with a returning peer's old ones. One attempt did not show it.
-- If a full disk fails `append_records` after a join code is claimed, the code is still used up.
 
 ## The operator's commands
 
-- `site reissue --keep-cursors` may trust a leaked token's report again, at two hubs that missed a plain reissue.
 - After a removal with `--abandon-last-copies`, every run of `prune --older-than` adds a permanent `PruneSelectors` setting.
 - While a site reports 256 abandoned adds, no prune by selectors can succeed, even one that matches none of them.
 - `prune --site S --task A` also advises pruning that site's unlisted uploads of other tasks.
@@ -43,7 +41,6 @@ Most of these were seen once, on an overloaded machine.
   third had restarted. The latter may be a cost of [EH7](bugs/eh7-rolled-back-hub-forgets-cap-vote.md)'s fix.
 - An injected I/O error on the catalog's log or `marker.next` gave a bare 500 once.
 - `audit` dates a prune by one hub's clock, which made it 14 days wrong with skewed clocks.
-- At `91a5c58`, a NUL in `ca_bundle` gave a traceback.
 - In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.
 
 ## Cases that no tester ran on real processes
