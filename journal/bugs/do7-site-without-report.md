@@ -6,6 +6,10 @@
 - **Cause:** the checks and metrics covered only sites with a report.
 - **Fix:** that of OT11: the site has a `report_age_seconds` series at once, and fails `status --check` after 5 minutes.
 - **Second fix:** the check passed during those 5 minutes. It now fails at once if the site's registration is over 10 s
-  old. A site reports when it registers, so the 10 s only exempt its first start.
+  old or precedes its credential. A site reports when it registers, so the 10 s only exempt its first start. A rebuilt hub
+  also [copies the reports](k17-refused-or-forgotten-discards.md).
+- **Limit:** if only the rebuilt hub had the site's last report, the check judges by the previous one until that is 5
+  minutes old, as if the site had stopped before its last report. The tester's script meets this, and passes once it lets
+  both hubs store the report.
 - **Test:** `tests/simulation/test_unreported_sites.py`.
 - **Cost:** that of OT11. `status --check` fails from a `site reissue` until the site has joined and reported.

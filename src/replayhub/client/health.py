@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
-from replayhub.catalog.settings import Settings, SiteRegistration
+from replayhub.catalog.settings import Credential, Settings, SiteRegistration
 from replayhub.client.clocks import convert_report_times, find_clock_problems
 from replayhub.client.connection import Deadline
 from replayhub.client.fan_out import Outcomes
@@ -172,13 +172,11 @@ def _find_hub_problems(hub: HubStatus, running_names: set[str]) -> Iterator[str]
 
 def _is_report_due(site_name: str, settings: Settings, hubs: Iterable[HubStatus], now: float) -> bool:
     """A site reports when it registers. A report that has since been voided or lost may have named a fault."""
-    registration = settings.get(SiteRegistration, site_name)
-    if (
-        registration
-        and settings.get_access_state(site_name) == "active"
-        and now - registration.time > FIRST_REPORT_SECONDS
-    ):
-        return True
+    registration, credential = settings.get(SiteRegistration, site_name), settings.get(Credential, site_name)
+    if registration and credential and settings.get_access_state(site_name) == "active":
+        is_reissued = credential.time > registration.time
+        if is_reissued or now - registration.time > FIRST_REPORT_SECONDS:
+            return True
     return any(hub.unreported_seconds.get(site_name, 0) > MAX_REPORT_AGE_SECONDS for hub in hubs)
 
 
