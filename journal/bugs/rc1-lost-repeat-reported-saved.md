@@ -22,3 +22,10 @@
 - **Fix:** The [receipt names its publication](../receipt-ids.md), and only a row that an upload wrote confirms it.
 - **Test:** `test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database`.
 - **Cost:** After that loss, a saved repeat whose receipt nobody had polled raises `NotFoundError`.
+
+## Given up
+
+- A request without `receipt_ids` is the same for the saved first publication and for the lost repeat, and a site without
+  its database cannot tell them apart. The expected failure is `test_request_without_receipt_ids_does_not_confirm_a_lost_repeat`.
+- By reading: a site that lists a segment only after a publication whose file it lost takes that add for a save from
+  elsewhere, although the add may be older and its replicas lost. No fix was attempted; it needs a check of replicas by hubs.

@@ -177,7 +177,7 @@ def test_first_receipt_stays_saved_after_the_loss_of_a_repeat(world):
     assert receipt.status == "saved"
 
 
-def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database(world):
+def lose_repeat_and_database(world):
     _, receipt = lose_repeated_publication(world)
     for hub in world.hubs:
         hub.disk.durable.names.clear()
@@ -185,8 +185,19 @@ def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database(world
     world.site.crash()
     world.network.dropped_pairs.clear()
     world.rebuild_site()
+    return receipt
+
+
+def test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database(world):
+    receipt = lose_repeat_and_database(world)
     with pytest.raises(NotFoundError):
         receipt.wait()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RC1: a request without receipt_ids follows the listing.")
+def test_request_without_receipt_ids_does_not_confirm_a_lost_repeat(world):
+    receipt = lose_repeat_and_database(world)
+    assert world.call_node(world.site, GetReceipts([receipt.segment_id])) != ["saved"]
 
 
 def test_receipt_stays_saved_after_the_discard_of_a_repeat_by_another_agent(world):
