@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} holds the only copy of a segment that it cannot save."
           remedy: "Run 'replayhub doctor'. Saving needs two connected hubs with free space."
+      - alert: ReplayhubOutboxLoss
+        expr: min by (node) (replayhub_outbox_lost_segments + replayhub_outbox_unreadable_segments) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has lost, or cannot read, the only copy of an unsaved segment."
+          remedy: "Have the site run 'replayhub outbox list', and publish those segments again."
       - alert: ReplayhubOutboxFilling
         expr: min by (node) (replayhub_outbox_bytes / replayhub_outbox_capacity_bytes) > 0.8
         for: 5m

@@ -1,6 +1,9 @@
 """`hub import` returns what it can from a failing disk, and succeeds only if it leaves nothing behind."""
 
+import json
 import shutil
+import time
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
@@ -10,8 +13,10 @@ from replayhub.catalog.view import CatalogView
 from replayhub.client.network import NetworkClient
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.disk_import import import_segments
+from replayhub.errors import PermissionDeniedError
 from replayhub.names import REPAIR_AGENT
 from replayhub.transport.messages.admin import RemoveHub
+from replayhub.transport.messages.base import Upload
 from tests.harness import create_segment, upload_segment, wait_until
 from tests.network.test_removal_safety import import_directory, wait_for_links
 
@@ -142,3 +147,69 @@ def test_dry_run_and_prune_with_other_selectors_omit_nothing(abandoned):
     network.run_admin_cli("prune", "--older-than", "30d", "--reason", "expired")
 
     assert import_directory(network, hub)["imported_count"] == 1
+
+
+def test_imported_segment_keeps_its_save_time(abandoned):
+    network, hub, _ = abandoned
+    cutoff = datetime.now(UTC).isoformat()
+
+    assert import_directory(network, hub)["imported_count"] == 1
+
+    wait_until(lambda: all(member.get_status().segment_count == 1 for member in network.hubs[:2]))
+    for option, expected_count in (("--since", 0), ("--until", 1)):
+        preview = network.run_admin_cli("prune", option, cutoff, "--dry-run", "--json", expected_exit_code=None)
+        assert json.loads(preview.stdout)["count"] == expected_count
+
+
+def test_site_may_not_set_the_save_time(start_network):
+    network, segment = start_network(2, 1), create_segment()
+    channel = network.create_site_channel(network.sites[0], network.hubs[0])
+    with pytest.raises(PermissionDeniedError):
+        channel.put_segment(Upload(segment.id, segment.size, "writer", save_time=time.time()), segment.buffers)
+
+
+def test_unlisted_segment_is_not_imported_beside_a_hub_of_an_earlier_release(abandoned, monkeypatch):
+    network, hub, segment_id = abandoned
+    fetch_status = NetworkClient.fetch_status
+
+    def fetch_mixed_status(client, name):
+        return replace(fetch_status(client, name), supports_change_versions=name != "hub-2")
+
+    monkeypatch.setattr(NetworkClient, "fetch_status", fetch_mixed_status)
+    client = NetworkClient.from_admin_kit(network.admin_kit, 30)
+
+    result = import_segments(client, NodeDirectory(hub.directory), print, ["site-1"])
+
+    assert result.imported_count == 0
+    assert "Upgrade hub-2" in result.errors[segment_id]
+
+
+def test_suspension_hides_no_matching_prune(abandoned):
+    network, hub, segment_id = abandoned
+    network.run_admin_cli("prune", "--site=site-1", "--reason=bad labels", "--expect-count=0", expected_exit_code=None)
+    for command in ("suspend", "resume"):
+        network.run_admin_cli("site", command, "site-1", "--reason", "maintenance")
+
+    message = import_directory(network, hub, expected_exit_code=1)["errors"][segment_id]
+
+    assert "'bad labels'" in message
+    assert "suspended" in message
+
+
+@pytest.mark.parametrize(("outdated_name", "expected_count"), [("catalog.db-wal", 1), ("catalog.db", 0)])
+def test_outdated_log_of_a_repeated_backup_is_ignored_but_an_outdated_file_is_not(
+    abandoned, outdated_name, expected_count
+):
+    network, hub, _ = abandoned
+    outdated_content = (hub.data_path / outdated_name).read_bytes()
+    for _ in range(2):  # Each stop writes a checkpoint, and deletes the log.
+        hub.start()
+        wait_until(hub.get_status)
+        hub.stop()
+    if outdated_name == "catalog.db":
+        hub.start()
+        wait_until(hub.get_status)
+        hub.kill()
+    (hub.data_path / outdated_name).write_bytes(outdated_content)
+
+    assert import_directory(network, hub, expected_exit_code=1 - expected_count)["imported_count"] == expected_count

@@ -6,6 +6,7 @@ import pytest
 
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
+from replayhub.monitoring.status_metrics import generate_samples
 from replayhub.transport.messages.agent import Flush
 from tests.harness.scripted_world import run_script
 from tests.simulation.test_disk_errors import raise_disk_error
@@ -75,6 +76,8 @@ def test_loss_is_found_offline_and_ends_when_the_segment_is_saved_elsewhere_or_p
         await world.publish_segment(upload)
         del site.disk.durable.names[upload.id]
         await world.wait_until(lambda: site.node.get_status().outbox_faults.lost_count == 1)
+        samples = generate_samples(site.node.get_status(), 0)
+        assert [sample.value for sample in samples if sample.name == "outbox_lost_segments"] == [1]
 
         if is_pruned:
             await world.prune_segments(world.hubs[0], [upload.id])

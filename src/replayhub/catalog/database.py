@@ -38,6 +38,10 @@ class DatabaseDamagedError(Exception):
     """The database cannot be repaired row by row. The node must stop, quarantine the file and recover."""
 
 
+class OutdatedLogError(DatabaseDamagedError):
+    """The write-ahead log precedes a checkpoint that the database file contains."""
+
+
 @contextlib.contextmanager
 def translate_damage_errors() -> Iterator[None]:
     try:
@@ -145,7 +149,8 @@ class Database(Reader):
     def _check_files_match(self) -> None:
         epoch = self._writer.pragma("application_id")
         if epoch - self._file_epoch not in {0, 1, 2}:
-            raise DatabaseDamagedError("the database file and its write-ahead log are from different times")
+            error_type = OutdatedLogError if epoch < self._file_epoch else DatabaseDamagedError
+            raise error_type("the database file and its write-ahead log are from different times")
         _, frame_count, _ = self._writer.execute("PRAGMA wal_checkpoint(NOOP)").get
         if frame_count > 0 and epoch != self._file_epoch + 1:
             # A checkpoint began, and may have been interrupted. The WAL holds every page that it had to write.

@@ -3,12 +3,13 @@
 import contextlib
 import shutil
 import tempfile
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
-from replayhub.catalog.database import Database, DatabaseDamagedError
+from replayhub.catalog.database import Database, DatabaseDamagedError, OutdatedLogError
 from replayhub.catalog.records import Add, Kind, Prune, decode_prune
 from replayhub.catalog.settings import HubMember, PruneSelectors, Settings, SiteAccess
 from replayhub.catalog.view import CatalogView, Lookup, select_publications
@@ -89,8 +90,15 @@ def _open_catalog_copy(data_path: Path) -> Iterator[CatalogView]:
     with tempfile.TemporaryDirectory() as copy_directory:
         for path in (data_path / "catalog.db", *data_path.glob("catalog.db-wal")):
             shutil.copyfile(path, Path(copy_directory, path.name))
-        migrate_catalog(Path(copy_directory, "catalog.db"))
-        with contextlib.closing(Database(Path(copy_directory, "catalog.db"), run_in_thread)) as database:
+        migrate_catalog(copy_path := Path(copy_directory, "catalog.db"))
+        try:
+            database = Database(copy_path, run_in_thread)
+        except OutdatedLogError:
+            # A repeated backup keeps the log of an earlier one. The file's own checksum proves that it is complete.
+            for path in Path(copy_directory).glob("catalog.db-*"):
+                path.unlink()
+            database = Database(copy_path, run_in_thread)
+        with contextlib.closing(database):
             yield CatalogView(database, [])
 
 
@@ -110,7 +118,9 @@ class _Importer:
         self._show_progress = show_progress
         self._allowed_sites = allowed_sites
         self._incompleteness = catch_up_catalog(self._hub)
-        self._selectors = [] if self._incompleteness else self._hub.call(ListPruneSelectors())
+        self._selectors = self._hub.call(ListPruneSelectors()) if self._hub.supports_change_versions else []
+        statuses = client.fetch_statuses().results
+        self._earlier_release_hubs = sorted(name for name, hub in statuses.items() if not hub.supports_change_versions)
 
     @contextlib.contextmanager
     def report_catalog_error(self) -> Iterator[None]:
@@ -151,15 +161,16 @@ class _Importer:
                         "No hub lists it, and the disk's catalog does not name its publisher. Publish the file "
                         "again, or give up on it with 'replayhub prune'."
                     )
-                elif sites := excluded_sites.intersection(item.site for item in disk.adds[segment_id].values()):
+                elif self._earlier_release_hubs:
                     result.errors[segment_id] = (
-                        f"No hub lists it, and its site {min(sites)} is or was suspended or revoked. If its data was "
-                        f"recalled, prune this ID. Otherwise pass --allow-site {min(sites)}."
+                        "No hub lists it, and an earlier release would list it with the present time. "
+                        f"Upgrade {', '.join(self._earlier_release_hubs)}."
                     )
-                elif error := next(filter(None, map(self._describe_recall, disk.adds[segment_id].values())), None):
+                elif error := self._describe_recalls(disk.adds[segment_id].values(), excluded_sites):
                     result.errors[segment_id] = error
                 else:
-                    self._upload_file(Upload(segment_id, add.size, add.agent, add.site))
+                    upload = Upload(segment_id, add.size, add.agent, add.site)
+                    self._upload_file(replace(upload, save_time=add.time, earliest_save_time=add.earliest_time))
             else:  # The disk's catalog may be recovering, restored or behind, so absence from it proves nothing.
                 result.unsaved_count += 1
                 result.errors[segment_id] = (
@@ -167,24 +178,31 @@ class _Importer:
                     "removed hub or a new publication lists it, or give up on it with 'replayhub prune'."
                 )
 
-    def _describe_recall(self, add: Add) -> str | None:
-        """Return an error message if a prune may have missed `add` only because no member listed it."""
-        if add.site in self._allowed_sites:
-            return None
-        if self._incompleteness:
-            return (
-                f"No hub lists it, and it may have been recalled, because {self._incompleteness}, "
-                f"or pass --allow-site {add.site}."
-            )
+    def _describe_recalls(self, adds: Iterable[Add], excluded_sites: set[str]) -> str | None:
+        """Return an error message if a prune may have missed `adds` only because no member listed them.
+
+        --allow-site overrides every cause, so the message names them all.
+        """
+        for add in adds:
+            if add.site not in self._allowed_sites and (causes := list(self._iterate_causes(add, excluded_sites))):
+                return (
+                    f"No hub lists it, and it may have been recalled: {'; '.join(causes)}. If it was, prune this ID. "
+                    f"Once the recalled IDs are pruned, --allow-site {add.site} imports all others of that site."
+                )
+        return None
+
+    def _iterate_causes(self, add: Add, excluded_sites: set[str]) -> Iterator[str]:
+        reasons = set()
         for selectors in self._selectors:
             # The disk's clock is trusted only if the disk has synced since the prune.
             is_on_disk = self.catalog and self.catalog.settings.get(PruneSelectors, selectors.name) == selectors
             if not (is_on_disk and add.time > selectors.time) and _may_match(selectors, add):
-                return (
-                    f"No hub lists it, and it matches the selectors of the prune {selectors.reason!r}. If that prune "
-                    f"applies to it, prune this ID. Otherwise pass --allow-site {add.site}."
-                )
-        return None
+                reasons.add(selectors.reason)
+        yield from (f"it matches the selectors of the prune {reason!r}" for reason in sorted(reasons))
+        if add.site in excluded_sites:
+            yield f"its site {add.site} is or was suspended or revoked"
+        if self._incompleteness:
+            yield f"some prunes may be unknown, because {self._incompleteness}"
 
     def report_missing_files(self, file_ids: SegmentIdSet) -> None:
         """Name the saved segments that have no file on the disk, and that the network neither lists nor has pruned."""

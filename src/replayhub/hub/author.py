@@ -39,6 +39,8 @@ class RecordAuthor:
         if self._catalog.get_add(upload.id) is None:
             digest, time = bytes.fromhex(upload.id), self._clock.get_save_time(self._catalog.settings)
             earliest_time = self._clock.get_earliest_save_time(self._catalog.settings)
+            if upload.save_time is not None:
+                time, earliest_time = upload.save_time, upload.earliest_save_time
             add = Add(
                 digest, header.task, header.size, header.row_count, upload.site, upload.agent, time, earliest_time
             )

@@ -62,6 +62,10 @@ class UploadReceiver:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
         if upload.agent == REPAIR_AGENT:
             upload = self._attribute_repair(upload)
+        publication = upload
+        if upload.save_time is not None:
+            # R5: a holder would list an interrupted import with the present time. It lists no replica without a site.
+            upload = Upload(upload.id, upload.size)
         is_overrun = self._is_overrun(upload)
         async with self._create_incoming(upload, is_overrun=is_overrun) as incoming:
             if not self._list_peers(upload):
@@ -71,7 +75,7 @@ class UploadReceiver:
             if is_overrun:  # Only now, because no prune would remove a single, unlisted copy above the cap.
                 await self._replicas.publish_replica(incoming, upload)
         # R4: both hubs have verified the hash and synced the file, its name and its row.
-        await self._author.publish_add(upload, incoming.get_header())
+        await self._author.publish_add(publication, incoming.get_header())
         # P1: the add is now durable on two hubs too, so the loss of any one hub loses neither bytes nor listing.
         return UploadResult("saved")
 

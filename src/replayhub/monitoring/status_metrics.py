@@ -34,6 +34,8 @@ DESCRIPTIONS = {
     "report_age_seconds": "Time since the hub received the site's latest report.",
     "outbox_segments": "Segments that are not saved yet.",
     "outbox_held_segments": "Unsaved segments that a schema holds back.",
+    "outbox_lost_segments": "Unsaved segments whose file is damaged or missing.",
+    "outbox_unreadable_segments": "Unsaved segments whose file the site cannot read.",
     "outbox_bytes": "Size of the unsaved segments.",
     "outbox_capacity_bytes": "The site's outbox_size.",
     "outbox_age_seconds": "Age of the oldest unsaved segment.",
@@ -112,6 +114,8 @@ def _get_site_values(site: SiteStatus, now: float) -> dict[str, float | None]:
     return {
         "outbox_segments": site.outbox_count,
         "outbox_held_segments": site.held_count,
+        "outbox_lost_segments": site.outbox_faults.lost_count,
+        "outbox_unreadable_segments": site.outbox_faults.unreadable_count,
         "outbox_bytes": site.outbox_bytes,
         "outbox_capacity_bytes": site.outbox_capacity_bytes,
         "outbox_age_seconds": max(0.0, now - (site.oldest_queued_time or now)),

@@ -180,9 +180,11 @@ class Application:
             "is_replica": exchange.scope.path.startswith(REPLICAS_PATH),
         }
         try:
-            upload = msgspec.convert(fields, Upload)
+            upload = msgspec.convert(fields, Upload, strict=False)
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"Invalid query parameter: {error}.") from error
+        if upload.save_time is not None:  # A publisher could otherwise evade a recall by time.
+            principal.require_role("operator")
         exchange.send_message(await self._service.put_segment(principal, upload, chunks))
 
     async def _send_segment(self, exchange: Exchange, segment_id: str) -> None:

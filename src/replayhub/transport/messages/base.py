@@ -30,6 +30,7 @@ WaitSeconds = Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
 Reason = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
 NodeUrl = Annotated[str, msgspec.Meta(pattern=r"\Ahttps://[A-Za-z0-9._:\[\]-]+\Z", max_length=300)]
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+Timestamp = Annotated[float, msgspec.Meta(ge=0, le=1e12)]  # Excludes NaN and infinity, whose age cannot be displayed.
 
 
 def normalize_reason(text: str) -> str:
@@ -84,10 +85,17 @@ class Upload(msgspec.Struct, frozen=True):
     is_replica: bool = False
     slow_hub: Name | None = None  # The hub that this upload hedges against, and the last choice for its second copy.
     session: Name | None = None  # Of the `Agent` that publishes. A site refuses that of a removed agent.
+    save_time: Timestamp | None = None  # Only from an operator: `Add.time` in the catalog of a removed hub.
+    earliest_save_time: Timestamp | None = None  # `Add.earliest_time` in that catalog.
+
+    def __post_init__(self) -> None:
+        if self.earliest_save_time is not None and (self.save_time is None or self.save_time < self.earliest_save_time):
+            raise ValueError("earliest_save_time needs a save_time that is not earlier")
 
     def get_path(self) -> str:
         fields = {"agent": self.agent, "site": self.site, "slow_hub": self.slow_hub, "session": self.session}
-        query = urllib.parse.urlencode({name: value for name, value in fields.items() if value is not None})
+        times = {"save_time": self.save_time, "earliest_save_time": self.earliest_save_time}
+        query = urllib.parse.urlencode({name: value for name, value in (fields | times).items() if value is not None})
         return f"{REPLICAS_PATH if self.is_replica else SEGMENTS_PATH}{self.id}?{query}"
 
 

@@ -6,8 +6,17 @@ import msgspec
 
 from replayhub.catalog.records import Add
 from replayhub.names import Name, SegmentId
-from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Names, Request, SegmentIds, Upload
-from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus, Timestamp
+from replayhub.transport.messages.base import (
+    MAX_BATCH_ID_COUNT,
+    Count,
+    Empty,
+    Names,
+    Request,
+    SegmentIds,
+    Timestamp,
+    Upload,
+)
+from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus
 from replayhub.transport.messages.sync import DiskVersion, HubState
 
 UNAVAILABLE_IDS_PER_SECOND = 2000.0  # Limits how often a site fetches a long list, and how often a hub reads it.

@@ -6,7 +6,7 @@ import msgspec
 
 from replayhub.catalog.records import Add
 from replayhub.names import Name
-from replayhub.transport.messages.base import Names, Request
+from replayhub.transport.messages.base import Names, Request, Timestamp
 
 MAX_REPORT_AGE_SECONDS = 300.0
 MAX_AGENT_COUNT = 1000
@@ -16,7 +16,6 @@ MAX_REPORTED_REASON_BYTES = 128 * 1024  # Of one site, segment IDs included.
 MAX_NAMED_LOST_COUNT = 20
 
 NodeState = Literal["starting", "recovering", "ready", "leaving", "drained"]
-Timestamp = Annotated[float, msgspec.Meta(ge=0, le=1e12)]  # Excludes NaN and infinity, whose age cannot be displayed.
 
 
 class LinkStatus(msgspec.Struct):

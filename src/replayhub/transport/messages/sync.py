@@ -6,8 +6,7 @@ import msgspec
 
 from replayhub.catalog.records import Dot, Run, SequenceNumber, StreamId
 from replayhub.catalog.vectors import Heads, VectorSummary
-from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, WaitSeconds
-from replayhub.transport.messages.status import Timestamp
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, Timestamp, WaitSeconds
 
 MAX_SYNC_ID_COUNT = 16_384
 
@@ -33,7 +32,8 @@ class HubState(msgspec.Struct, frozen=True):
     unavailable_count: Count = 0  # The length of its `ListUnavailableSegments`.
     lost_count: Count = 0  # The lost ones among those.
     peer_unavailable_counts: dict[str, tuple[Count, Count]] = {}  # Both counts of each reachable peer, unless 0.
-    is_unconfirmed: bool = False  # R11: a hub that could reveal a rollback of its disk has not answered yet.
+    # R11: a hub that could reveal a rollback of its disk has not answered yet. Earlier releases do not ask all hubs.
+    is_unconfirmed: bool = True
     first_contacts: dict[str, bool] = {}  # By added hub without `has_started`: whether this hub has seen it run.
     is_salvaging: bool = False  # R12: its damaged catalog may hold records that it has yet to offer.
 
