@@ -20,10 +20,7 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - `prune --site S --task A` also advises pruning that site's unlisted uploads of other tasks.
 - `prune` omits the IDs of uncertain time if `--expect-count` differs or hubs are absent. At a hub of an earlier release,
   it may call a segment uncertain that arrived between its two scans.
-- A repeated backup can contain a stale write-ahead log. `hub import` should then fail to read its catalog, and skip its
-  unlisted segments.
 - `hub import` may refuse a saved, unlisted segment that violates a later schema.
-- No metric or alert covers a lost or unreadable outbox file.
 - `ReplayhubSiteSilent` probably fires for a suspended site: a tester saw its `report_age_seconds` series.
 
 ## Sites and clients

@@ -37,7 +37,8 @@ They were compared by reasoning. Only the last was built, and its cost in speed 
 - Until a hub has all answers it is *unconfirmed*. It serves sites, but lists nothing, and is no evidence for skipping a
   hub in `hub remove --dead` or in a recall. Site checks count it, or one failed hub would stop them.
 - A reachable hub that does not answer delays each stage by at most 5 s.
-- Hubs of earlier releases count when they answer directly. They neither copy nor relay, and they count as confirmed.
+- Hubs of earlier releases count when they answer directly. They neither copy nor relay, and they count as unconfirmed
+  ([GC1](bugs/gc1-survivor-of-earlier-release.md)).
 
 ## What an unconfirmed hub is evidence for
 
