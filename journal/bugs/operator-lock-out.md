@@ -1,6 +1,6 @@
 # A failed `kit reissue` of an earlier release beat its retry (partly open)
 
-- **Found by** a model tester, by reading. It was reproduced in the simulator with that release's request, not with its programs.
+- **Found by** a model tester, by reading. It was then reproduced on real processes, with the command of `91a5c58`.
 - **Symptom:** the failed record returned after a retry with another token, and all hubs then refused the retry's token.
 - **Cause:** such a command asks for no provisional record, so its record ranked as the earlier *completed* replacement.
 - **Fix:** an upgraded hub always stores the replacement as provisional. For such a command it confirms that itself, once two
