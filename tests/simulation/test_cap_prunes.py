@@ -1,6 +1,8 @@
 """The network prunes its excess once, and committed segments first (R10)."""
 
 import asyncio
+import dataclasses
+import itertools
 
 import pytest
 
@@ -9,9 +11,10 @@ from replayhub.catalog.records import Prune
 from replayhub.hub.prune_quorum import PruneQuorum
 from replayhub.transport.messages.replication import StoreSiteReport
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, AgentStatus
-from tests.harness.caps import add_hub
-from tests.harness.scripted_world import list_segment_ids, run_script
+from tests.harness.caps import add_hub, get_limit, save_at_site
+from tests.harness.scripted_world import ScriptedWorld, list_segment_ids, run_script
 from tests.simulation.oracle import ViolationError
+from tests.simulation.world import run_simulation
 
 CAP_BYTES = 20_000
 RETAINED_COUNT = 29  # With four hubs.
@@ -113,3 +116,44 @@ def test_oracle_rejects_the_double_prune_of_hubs_that_need_only_one_confirmation
     monkeypatch.setattr(PruneQuorum, "_count_required_peers", lambda _quorum: 1)
     with pytest.raises(ViolationError, match="prunes an excess a second time"):
         prune_in_partition(is_confirmed_before=False)
+
+
+def keep_only_links(world, index_pairs):
+    for (first_index, first), (second_index, second) in itertools.permutations(enumerate(world.hubs), 2):
+        if not {(first_index, second_index), (second_index, first_index)} & set(index_pairs):
+            world.network.refused_pairs.add((first.name, second.name))
+
+
+def test_ring_of_hubs_adopts_its_first_limit_and_keeps_saving():
+    async def run_scenario(world):
+        keep_only_links(world, [(index, (index + 1) % 6) for index in range(6)])
+        for hub in world.hubs:
+            world.hub_options[hub.name] = dataclasses.replace(world.hub_options[hub.name], allow_shrink=False)
+        await world.start_machines()
+        await world.wait_until(lambda: all(get_limit(hub) == 18_000 for hub in world.hubs))
+        for _ in range(8):
+            await save_at_site(world, world.sites[0], 4)
+        assert world.oracle.pruned_ids
+
+    run_simulation(0, run_scenario, ScriptedWorld, hub_count=6, site_count=1, storage_cap=8000)
+
+
+def test_voter_that_two_hubs_relay_counts_once():
+    """Four of eight hubs form a square, in which each reaches the opposite one by two paths."""
+
+    async def run_scenario(world):
+        for hub in world.hubs:
+            hub.node.retention._compute_excess = lambda *_arguments: 0
+        await save_task(world, "liver", 20)
+        keep_only_links(world, [(0, 1), (1, 2), (2, 3), (3, 0)])
+        await asyncio.sleep(5)
+        for hub in world.hubs:
+            del hub.node.retention._compute_excess
+            hub.node.retention.quorum.can_propose = lambda: True
+        await asyncio.sleep(10)
+        assert not world.oracle.pruned_ids
+
+        world.network.refused_pairs -= {("hub-2", "hub-4"), ("hub-4", "hub-2")}
+        await world.wait_until(lambda: world.oracle.pruned_ids)
+
+    run_script(run_scenario, hub_count=8, site_count=1, storage_cap=5500)

@@ -7,9 +7,16 @@ import msgspec
 
 from replayhub.catalog.settings import CapConsent, HubMember, RetentionLimit, Setting, StorageCap
 from replayhub.catalog.vectors import covers
+from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, UnavailableError
 from replayhub.hub import capacity
 from replayhub.hub.author import RecordAuthor
+from replayhub.hub.cap_relay import (
+    CONFIRMATION_TIMEOUT_SECONDS,
+    RELAY_PROBE_INTERVAL_SECONDS,
+    collect_answers,
+    relay_request,
+)
 from replayhub.hub.usage_index import UsageIndex
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
@@ -19,8 +26,6 @@ from replayhub.transport.messages.status import GetStatus, HubStatus
 from replayhub.transport.service import Principal
 
 logger = logging.getLogger(__name__)
-
-CONFIRMATION_TIMEOUT_SECONDS = 3.0
 
 
 def plan_member_change(node: Node, member: HubMember) -> list[Setting]:
@@ -114,6 +119,7 @@ class CapPublisher:
         self._intact_generation = None if node.disk.is_recovering else node.disk.generation
         self._upgraded_names = _read_upgraded_names(node)
         self._awaited_names: list[str] = []
+        self._next_relay_time = 0.0
 
     def is_published(self) -> bool:
         published = self._settings.get(StorageCap, self._cap.name) or StorageCap(name=self._cap.name, cap_bytes=None)
@@ -183,9 +189,15 @@ class CapPublisher:
             ConfirmCurrentCaps(capacity.get_current_caps(self._settings)),
         )
         required_count = self._count_required_confirmations()
-        if len(links) < required_count or self._awaits_rollback_witness() or not await self._fits_limit(caps):
+        if self._awaits_rollback_witness() or not await self._fits_limit(caps):
             return False
-        answers = (await call_each(links, request, CONFIRMATION_TIMEOUT_SECONDS)).values()
+        relay_names = []
+        if len(links) < required_count:
+            if get_time() < self._next_relay_time:
+                return False
+            self._next_relay_time = get_time() + RELAY_PROBE_INTERVAL_SECONDS
+            relay_names = [link.name for link in self._node.links]
+        answers = (await collect_answers(links, request, relay_names)).values()
 
         def has_merged_all() -> bool:
             return all(covers(self._catalog.vector.heads, answer.stored_heads) for answer in answers)
@@ -224,4 +236,5 @@ class CapPublisher:
             raise UnavailableError(f"Hub {self._node.name} cannot confirm caps before its rollback check has ended.")
         if not self.is_published() or request.caps != capacity.get_current_caps(self._settings):
             raise ConflictError(f"Hub {self._node.name} knows other storage caps than the request's.")
-        return CapsConfirmation(self._catalog.vector.heads | self._catalog.pending_heads)
+        confirmation = CapsConfirmation(self._catalog.vector.heads | self._catalog.pending_heads)
+        return await relay_request(self._node, request, confirmation)

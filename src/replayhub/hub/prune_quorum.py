@@ -5,17 +5,17 @@ list is replaced only once it is pruned. A hub that repeats a prune of which it 
 """
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from replayhub.catalog.database import Transaction
 from replayhub.catalog.settings import StorageCap
 from replayhub.concurrency import Signal, get_time
 from replayhub.errors import ReplayHubError, UnavailableError
-from replayhub.hub.cap_consent import CONFIRMATION_TIMEOUT_SECONDS
+from replayhub.hub.cap_relay import RELAY_PROBE_INTERVAL_SECONDS, Answer, collect_answers, relay_request
 from replayhub.hub.capacity import get_current_caps
 from replayhub.node.base import Node
-from replayhub.node.links import HubLink, call_each
-from replayhub.transport.messages.base import R, Request
+from replayhub.node.links import HubLink
+from replayhub.transport.messages.base import Request
 from replayhub.transport.messages.retention import Ballot, CapPruneVote, PrepareCapPrune
 from replayhub.transport.service import Principal
 
@@ -30,6 +30,8 @@ class PruneQuorum:
         self._highest_round = 0
         self._voting_names = node.database.get_value(_VOTING_HUBS_KEY, set[str]) or set()
         self._next_probe_times: dict[str, float] = {}
+        self._indirect_names: set[str] = set()  # The voters that answered the latest probe through other hubs.
+        self._next_relay_time = 0.0
 
     def start_release_probes(self) -> None:
         """Find out which peers run a release that votes. Earlier ones do not answer `PrepareCapPrune`."""
@@ -37,13 +39,32 @@ class PruneQuorum:
             is_due = get_time() >= self._next_probe_times.get(link.name, 0.0)
             if is_due and self._may_prune_without_majority(link):
                 self._next_probe_times[link.name] = get_time() + PROBE_INTERVAL_SECONDS
-                self._node.start_task(self._probe_release(link))
+                self._node.start_task(self._probe_voters([link], []))
 
-    async def _probe_release(self, link: HubLink) -> None:
-        if await call_each([link], PrepareCapPrune((0, 0)), CONFIRMATION_TIMEOUT_SECONDS):  # It supersedes no ballot.
-            self._voting_names.add(link.name)
+    async def probe_indirect_voters(self) -> None:
+        """If the hubs that this one dials do not suffice for a proposal, find out which other voters they reach."""
+        links, caps = self.list_ready_peers(), get_current_caps(self._node.catalog.settings)
+        if len(links) >= self._count_required_peers() and self.can_propose():
+            self._indirect_names = set()
+        elif get_time() >= self._next_relay_time:
+            self._next_relay_time = get_time() + RELAY_PROBE_INTERVAL_SECONDS
+            names = [link.name for link in self._node.links if caps[link.name] != 0]
+            self._indirect_names = await self._probe_voters(links, names) - {link.name for link in links}
+
+    async def _probe_voters(self, links: Sequence[HubLink], relay_names: Sequence[str]) -> set[str]:
+        names = set(await collect_answers(links, PrepareCapPrune((0, 0)), relay_names))  # It supersedes no ballot.
+        if not names <= self._voting_names:
+            self._voting_names |= names
             with contextlib.suppress(ReplayHubError):  # The next process repeats the probe.
                 await self._node.database.set_value(_VOTING_HUBS_KEY, sorted(self._voting_names))
+        return names
+
+    def _list_voter_names(self) -> set[str]:
+        """Return the other voters that answer, directly or through other hubs."""
+        caps = get_current_caps(self._node.catalog.settings)
+        return {link.name for link in self.list_ready_peers()} | {
+            name for name in self._indirect_names if caps[name] != 0
+        }
 
     def _may_prune_without_majority(self, link: HubLink) -> bool:
         cap = self._node.catalog.settings.get(StorageCap, link.name)
@@ -60,7 +81,7 @@ class PruneQuorum:
         if sum(map(self._may_prune_without_majority, self._node.links)) > 1:
             return False
         is_voter = get_current_caps(self._node.catalog.settings)[self._node.name] != 0
-        return is_voter and self._may_vote() and len(self.list_ready_peers()) >= self._count_required_peers()
+        return is_voter and self._may_vote() and len(self._list_voter_names()) >= self._count_required_peers()
 
     def _may_vote(self) -> bool:
         """R11: a rolled-back hub may have forgotten a vote, which the other hubs of that majority can reveal.
@@ -76,11 +97,11 @@ class PruneQuorum:
 
     async def handle_prepare(self, _principal: Principal, request: PrepareCapPrune) -> CapPruneVote:
         self._node.check_ready()  # R12: by the end of a recovery, it has the prunes of any vote that it has forgotten.
-        return await self.store_vote(request.ballot)
+        return await relay_request(self._node, request, await self.store_vote(request.ballot))
 
     async def store_vote(self, ballot: Ballot, victim_ids: list[str] | None = None) -> CapPruneVote:
         """Promise `ballot` and accept any `victim_ids`, unless a higher ballot is promised. Return the durable vote."""
-        if ballot != (0, 0) and not self._may_vote():  # (0, 0) is the probe of `_probe_release`.
+        if ballot != (0, 0) and not self._may_vote():  # (0, 0) is the probe of `_probe_voters`.
             raise UnavailableError(f"{self._node.name} cannot vote before its rollback check has more answers.")
 
         def update_vote(transaction: Transaction) -> CapPruneVote:
@@ -108,18 +129,19 @@ class PruneQuorum:
             return None
         return ballot, max([own_vote, *votes], key=lambda vote: vote.accepted_ballot).accepted_ids
 
-    async def collect_majority(self, request: Request[R], is_approval: Callable[[R], bool]) -> list[R]:
+    async def collect_majority(self, request: Request[Answer], is_approval: Callable[[Answer], bool]) -> list[Answer]:
         """Return the first approvals that form a majority with this hub, or none. A slow minority delays nothing."""
-        approvals: list[R] = []
+        approvals: dict[str, Answer] = {}  # R10: by name, because several hubs may relay one voter's answer.
         pending, required_count, answered = self.list_ready_peers(), self._count_required_peers(), Signal()
+        relay_names = self._list_voter_names() - {link.name for link in pending}
 
         async def call_peer(link: HubLink) -> None:
-            answers = await call_each([link], request, CONFIRMATION_TIMEOUT_SECONDS)
-            approvals.extend(filter(is_approval, answers.values()))
+            answers = await collect_answers([link], request, relay_names)
+            approvals.update({name: answer for name, answer in answers.items() if is_approval(answer)})
             pending.remove(link)
             answered.notify()
 
         for link in list(pending):
             self._node.start_task(call_peer(link))
         await answered.wait_until(lambda: len(approvals) >= required_count or not pending)
-        return list(approvals) if len(approvals) >= required_count else []
+        return list(approvals.values()) if len(approvals) >= required_count else []

@@ -30,6 +30,8 @@ def plan_repair(own_name: str, ranking: Sequence[str], last_partner: str, hubs: 
     holders, homes = hubs.holders, ranking[:COPY_COUNT]
     # An acquirer must be able to dial this hub: to download the segment, and to see later that its copy is needed.
     accepting = {name for name in hubs.accepting if hubs.are_connected(own_name, name)}
+    if len(holders) >= COPY_COUNT:  # A move that a holder cannot see would leave a surplus copy that none evicts.
+        accepting = {name for name in accepting if all(hubs.are_connected(holder, name) for holder in holders)}
     ranking = sorted(ranking, key=lambda name: name in hubs.offloading)
     eligible = holders | (accepting - hubs.congested) | (set() if hubs.offloading else hubs.awaited)
     targets = [name for name in ranking if name in eligible][:COPY_COUNT]  # The homes, with substitutes for full ones.

@@ -15,6 +15,7 @@ from replayhub.catalog.view import Totals
 from replayhub.hub import capacity
 from replayhub.hub.author import RecordAuthor
 from replayhub.hub.cap_consent import CapPublisher
+from replayhub.hub.cap_relay import relay_request
 from replayhub.hub.prune_order import select_victims
 from replayhub.hub.prune_quorum import PruneQuorum
 from replayhub.hub.site_reports import SiteReports
@@ -82,7 +83,9 @@ class Retention:
             self._own_vector_hash = None
             if self.caps.is_published() and not capacity.find_adoptable_caps(self._catalog.settings):
                 await self._catalog.changed.wait(IDLE_INTERVAL_SECONDS)
-        elif self.quorum.can_propose() and await self._wait_for_turn() and not await self._prune_excess():
+            return
+        await self.quorum.probe_indirect_voters()
+        if self.quorum.can_propose() and await self._wait_for_turn() and not await self._prune_excess():
             # Two proposers that do not reach each other would otherwise keep superseding each other's ballots.
             await asyncio.sleep(self._node.environment.random.uniform(0, MAX_BACKOFF_SECONDS))
 
@@ -90,7 +93,8 @@ class Retention:
         self._node.check_ready()
         learned = await self._get_learned_positions()
         victims = await self._accept_proposal(request)
-        return CapPruneConfirmation([add.id for add in victims], self._list_unlearned(victims, learned))
+        confirmation = CapPruneConfirmation([add.id for add in victims], self._list_unlearned(victims, learned))
+        return await relay_request(self._node, request, confirmation)
 
     async def _has_excess(self) -> bool:
         if capacity.compute_prune_limit(self._catalog.settings) == math.inf:

@@ -1,0 +1,44 @@
+"""Relays the requests of R10 to hubs that their sender cannot dial, so that any connected majority can answer."""
+
+from collections.abc import Iterable, Sequence
+from typing import Any, TypeVar, cast
+
+import msgspec
+
+from replayhub.node.base import Node
+from replayhub.node.links import HubLink, call_each
+from replayhub.transport.messages.base import Request
+from replayhub.transport.messages.retention import (
+    AcceptCapPrune,
+    CapPruneConfirmation,
+    CapPruneVote,
+    CapsConfirmation,
+    ConfirmCurrentCaps,
+    PrepareCapPrune,
+)
+
+CONFIRMATION_TIMEOUT_SECONDS = 3.0
+RELAY_PROBE_INTERVAL_SECONDS = 5.0
+
+Answer = TypeVar("Answer", CapsConfirmation, CapPruneVote, CapPruneConfirmation)
+
+
+async def collect_answers(
+    links: Sequence[HubLink], request: Request[Answer], relay_names: Iterable[str]
+) -> dict[str, Answer]:
+    """Return the answers of `links`, and of those of `relay_names` that they reach. Each hub counts once."""
+    # Every hop removes the names that it dials, so no request circulates.
+    remaining_names = sorted(set(relay_names) - {link.name for link in links})
+    request = msgspec.structs.replace(request, relay_names=remaining_names)
+    answers = await call_each(links, request, CONFIRMATION_TIMEOUT_SECONDS)
+    relayed = {name: item for answer in answers.values() for name, item in answer.relayed_answers.items()}
+    return {name: item for name, item in relayed.items() if name in remaining_names} | answers
+
+
+async def relay_request(
+    node: Node, request: ConfirmCurrentCaps | PrepareCapPrune | AcceptCapPrune, own_answer: Answer
+) -> Answer:
+    """Return `own_answer` with the answers of the hubs in `request.relay_names`."""
+    links = [link for link in node.links.list_reachable() if link.name in request.relay_names]
+    answers = await collect_answers(links, cast("Request[Any]", request), request.relay_names) if links else {}
+    return msgspec.structs.replace(own_answer, relayed_answers=answers)
