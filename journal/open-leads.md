@@ -6,7 +6,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 ## Hubs and caps
 
 - Hubs of earlier releases count as confirmed, so a [rolled-back survivor](bugs/rolled-back-survivor.md) may pass during an upgrade.
-- No hub in a ring of six dials a majority, so none should prune under the caps.
 - If an uncapped hub is removed as dead while the others get their first caps, its share may stay unlimited.
 - [RL2](bugs/rl2-dead-hub-beside-replacement.md) should also follow a dead removal by 0.1.0, which records no `peer_names`.
 - A rebuilt hub with a lower cap may refuse to start after a kill during its recovery. DH2's fix may cover that.

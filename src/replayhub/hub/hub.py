@@ -119,7 +119,7 @@ class Hub(Node):
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.retention = retention.Retention(
-            self, self.author, self.reports, self.uploads, options.storage_cap, allow_shrink=options.allow_shrink
+            self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
         )
         self.membership = membership.Membership(self, self.author, self.replicas, self.sync, self.surveyor)
         create_pool = functools.partial(AdmissionPool, generator=environment.random)

@@ -19,7 +19,6 @@ from replayhub.hub.cap_relay import relay_request
 from replayhub.hub.prune_order import select_victims
 from replayhub.hub.prune_quorum import PruneQuorum
 from replayhub.hub.site_reports import SiteReports
-from replayhub.hub.upload import UploadReceiver
 from replayhub.hub.usage_index import UsageIndex
 from replayhub.node.base import Node
 from replayhub.transport.messages.retention import AcceptCapPrune, CapPruneConfirmation
@@ -41,7 +40,6 @@ class Retention:
         node: Node,
         author: RecordAuthor,
         reports: SiteReports,
-        uploads: UploadReceiver,
         storage_cap: int | None,
         *,
         allow_shrink: bool,
@@ -50,7 +48,6 @@ class Retention:
         self._catalog = node.catalog
         self._author = author
         self._reports = reports
-        self._uploads = uploads
         self._index = UsageIndex(node.catalog)
         cap = StorageCap(name=node.name, cap_bytes=storage_cap, allow_shrink=allow_shrink)
         self.caps = CapPublisher(node, author, self._index, cap)
