@@ -5,6 +5,10 @@ from replayhub.concurrency import Signal
 from replayhub.transport.messages.recovery import MAX_STATE_COPY_COUNT, DiskState
 
 
+def _index_by_process(states: list[DiskState]) -> dict[tuple[int, int], DiskState]:
+    return {(state.version.generation, state.version.incarnation): state for state in states}
+
+
 class DiskStateCopies:
     """Only a node can order the states of its processes, so the latest state of each recent process is kept."""
 
@@ -18,18 +22,25 @@ class DiskStateCopies:
         return self._unwritten.get(key) or self._database.get_value(key, list[DiskState]) or []
 
     def add_state(self, node_name: str, state: DiskState) -> None:
-        states = {(item.version.generation, item.version.incarnation): item for item in self.list_states(node_name)}
+        states = _index_by_process(self.list_states(node_name))
         previous = states.pop((state.version.generation, state.version.incarnation), None)
         if previous is None or previous.version.commit_count < state.version.commit_count:
-            self._unwritten[f"disk_state_copies/{node_name}"] = [*states.values(), state][-MAX_STATE_COPY_COUNT:]
-            self._changed.notify()
+            self._set_states(node_name, [*states.values(), state])
 
     def restore_states(self, node_name: str, states: list[DiskState]) -> None:
-        """Skip the known `states`: adding one again after its eviction would evict a later one."""
-        known_states = self.list_states(node_name)
-        for state in states:
-            if state not in known_states:
-                self.add_state(node_name, state)
+        """Merge a peer's copies, whose age is unknown. Evict superseded generations first, then the earliest commits.
+
+        A disk that predates an evicted state also predates a later one that is kept, so its rollback is still found.
+        """
+        states = sorted([*self.list_states(node_name), *states], key=lambda state: state.version.commit_count)
+        superseded = {generation for state in states for generation in state.superseded_generations}
+        states.sort(key=lambda state: state.version.generation not in superseded)
+        self._set_states(node_name, list(_index_by_process(states).values()))
+
+    def _set_states(self, node_name: str, states: list[DiskState]) -> None:
+        if states[-MAX_STATE_COPY_COUNT:] != self.list_states(node_name):
+            self._unwritten[f"disk_state_copies/{node_name}"] = states[-MAX_STATE_COPY_COUNT:]
+            self._changed.notify()
 
     async def write_changes(self) -> None:
         """Wait for changes, and store them. No request waits for this, so a stalled or full disk delays none."""
