@@ -10,7 +10,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - [RL2](bugs/rl2-dead-hub-beside-replacement.md) should also follow a dead removal by 0.1.0, which records no `peer_names`.
 - A rebuilt hub with a lower cap may refuse to start after a kill during its recovery. DH2's fix may cover that.
 - Unlisted replicas that the schemas refuse count towards no limit, so they can fill the transit space until they are pruned by ID.
-- `DiskStateCopies.restore_states` may replace current states with a returning peer's old ones. One attempt did not show it.
 
 ## The operator's commands
 
