@@ -1,15 +1,18 @@
 import asyncio
+import contextlib
 import random
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
 import pyzstd
 
-from replayhub.errors import UnreachableError
+from replayhub.errors import InvalidRequestError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport import compression
 from replayhub.transport.client import HttpsChannel, create_client
 from replayhub.transport.messages.base import Upload
+from tests.harness.coroutines import run_simulated
 
 COMPRESSIBLE = bytes(range(256)) * 8000
 INCOMPRESSIBLE = random.Random(0).randbytes(len(COMPRESSIBLE))
@@ -119,3 +122,32 @@ def test_compressed_transfers_keep_ids_and_stored_bytes(start_network, monkeypat
 
     asyncio.run(transfer_segments())
     assert [transfer.wire_bytes < 50_000 for transfer in transfers] == [False, False, True, True]
+
+
+@pytest.mark.parametrize("direction", ["upload", "download"])
+@run_simulated
+async def test_invalid_transfer_suspends_compression(direction):
+    @contextlib.asynccontextmanager
+    async def open_response():
+        yield Mock(status=200, get_header={"content-length": "1"}.get)
+
+    async def is_transfer_compressed():
+        """Fail as a transfer does whose Content-Encoding a proxy has removed."""
+        builder.reset_mock()
+        with pytest.raises((InvalidRequestError, UnavailableError), match="Invalid"):
+            if direction == "upload":
+                await channel.put_segment(Upload("0" * 64, len(COMPRESSIBLE), "agent"), iterate_chunks(COMPRESSIBLE))
+            async with channel.get_segment("0" * 64):
+                raise UnavailableError("Invalid bytes.") from InvalidRequestError()
+        return "zstd" in str(builder.header.call_args_list + builder.headers.call_args_list)
+
+    builder = Mock(build_streamed=open_response, send=AsyncMock(side_effect=InvalidRequestError("Invalid upload.")))
+    for name in ("request", "bearer_auth", "header", "headers", "streamed_read_buffer_limit", "body_stream", "build"):
+        getattr(builder, name).return_value = builder
+    channel = HttpsChannel(builder, "https://hub", lambda: "token")
+    with getattr(channel, f"_{direction}_meter").measure_transfer() as transfer:
+        await asyncio.sleep(10)
+        transfer.decoded_length, transfer.wire_bytes, transfer.is_complete = 5_000_000, 5_000_000, True
+    assert [await is_transfer_compressed() for _ in range(2)] == [True, False]
+    await asyncio.sleep(601)
+    assert await is_transfer_compressed()

@@ -198,7 +198,7 @@ class HttpsChannel:
             return cast("R", decode_response(self._url, response.status, body, response_type))
 
     async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult:
-        headers, chunks = await ENCODER.encode_body(chunks, upload.size, self._upload_meter.is_slow)
+        headers, chunks = await ENCODER.encode_body(chunks, upload.size, self._upload_meter.should_compress)
         builder = self._build_request("PUT", upload.get_path()).headers(headers)
         min_rate = max(MIN_UPLOAD_BYTES_PER_SECOND, self._upload_meter.min_bytes_per_second / MAX_SLOWDOWN_FACTOR)
         with self._upload_meter.measure_transfer() as transfer, _translate_client_errors(self._url):
@@ -219,7 +219,7 @@ class HttpsChannel:
         builder = builder.streamed_read_buffer_limit(chunk_bytes)
         if offset:
             builder = builder.header("range", f"bytes={offset}-")
-        elif self._download_meter.is_slow:
+        elif self._download_meter.should_compress:
             builder = builder.header("accept-encoding", ZSTD_ENCODING)
         with self._download_meter.measure_transfer() as transfer:
             async with contextlib.AsyncExitStack() as stack:

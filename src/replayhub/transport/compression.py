@@ -7,13 +7,14 @@ journal/compression.md has the measurements.
 import asyncio
 import collections
 import contextlib
+import math
 import re
 from collections.abc import AsyncIterator, Callable, Iterator
 
 import pyzstd
 
 from replayhub.concurrency import get_time
-from replayhub.errors import UnreachableError
+from replayhub.errors import InvalidRequestError, ReplayHubError, UnreachableError
 from replayhub.store.volume import Chunk
 
 ZSTD_ENCODING = "zstd"
@@ -28,6 +29,7 @@ SLOW_LINK_BYTES_PER_SECOND = 40_000_000
 MIN_MEASURED_BYTES = 4_000_000  # The duration of a smaller transfer is mostly latency.
 MEASURED_TRANSFER_COUNT = 4
 CLOCK_RESOLUTION_SECONDS = 0.001
+COMPRESSION_SUSPENSION_SECONDS = 600.0
 
 
 class Encoder:
@@ -129,10 +131,15 @@ class LinkMeter:
 
     def __init__(self) -> None:
         self._rates: collections.deque[float] = collections.deque(maxlen=MEASURED_TRANSFER_COUNT)
+        self._suspension_end_time = -math.inf
 
     @property
     def is_slow(self) -> bool:
         return bool(self._rates) and max(self._rates) < SLOW_LINK_BYTES_PER_SECOND
+
+    @property
+    def should_compress(self) -> bool:
+        return self.is_slow and get_time() >= self._suspension_end_time
 
     @property
     def min_bytes_per_second(self) -> float:
@@ -145,6 +152,11 @@ class LinkMeter:
             yield transfer
         except UnreachableError:
             self._rates.clear()  # The retry is then uncompressed, in case a proxy refuses the encoding.
+            raise
+        except ReplayHubError as error:
+            # If a proxy removes a header of the encoding, the receiver finds the request or the segment invalid.
+            if isinstance(error, InvalidRequestError) or isinstance(error.__cause__, InvalidRequestError):
+                self._suspension_end_time = get_time() + COMPRESSION_SUSPENSION_SECONDS
             raise
         if transfer.is_complete and transfer.decoded_length >= MIN_MEASURED_BYTES:
             self._rates.append(transfer.wire_bytes / max(CLOCK_RESOLUTION_SECONDS, get_time() - start_time))
