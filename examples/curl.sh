@@ -33,7 +33,7 @@ while true; do
     batch=$(post_json pull "{$session, \"pull_number\": 1, \"batch_number\": $batch_number, \"wait_seconds\": 10}")
     segment_ids=$(jq -r '.deliveries[].segment.id' <<< "$batch")
     if [[ -z $segment_ids ]]; then
-        [[ $(jq .is_finished <<< "$batch") == true ]] && break
+        [[ $(jq '.is_finished and .lost_count == 0' <<< "$batch") == true ]] && break
         echo "Some segments are pending. Run again." >&2; exit 1
     fi
     for segment_id in $segment_ids; do
@@ -48,3 +48,4 @@ while true; do
     batch_number=$(jq .next_batch_number <<< "$batch")
     post_json commit "{$session, \"batch_number\": $batch_number}" > /dev/null
 done
+[[ $status == saved ]] || { echo "Segment $segment_id is $status, not saved." >&2; exit 1; }

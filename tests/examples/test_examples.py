@@ -1,3 +1,4 @@
+import contextlib
 import os
 import pickle
 import re
@@ -69,3 +70,21 @@ def test_curl_exchanges_segments_with_a_python_agent(start_network, tmp_path):
         segment_id: agent.create_reader().get_segment(segment_id).data for segment_id in segment_ids
     }
     assert get_sorted_ids(pull_segments(agent, 2)) == sorted(re.findall(r"saved (\w+)", "".join(outputs)))
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+@pytest.mark.parametrize(("status", "lost_count", "exit_code"), [("saved", 0, 0), ("queued", 0, 1), ("saved", 1, 1)])
+def test_curl_fails_unless_it_saved_and_pulled_everything(tmp_path, monkeypatch, status, lost_count, exit_code):
+    (kit_path := tmp_path / "agent.toml").write_text('token = "-"\nca_certificate = "-"\nurls = {site = "site"}\n')
+    (mock_path := tmp_path / "curl").write_text(
+        f"""#!/bin/sh
+        case "$*" in
+            */get-receipts*) echo '["{status}"]';;
+            */pull*) echo '{{"deliveries": [], "is_finished": true, "lost_count": {lost_count}}}';;
+        esac
+        """
+    )
+    mock_path.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    with pytest.raises(subprocess.CalledProcessError) if exit_code else contextlib.nullcontext():
+        assert run_example("curl.sh", kit_path, "shell", tmp_path / "pulled").startswith("saved")
