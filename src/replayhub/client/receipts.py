@@ -7,7 +7,7 @@ from typing import Any, Literal
 
 from replayhub.client.array_origins import record_publication
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, clamp_socket_timeout
-from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
+from replayhub.errors import ConfigurationError, NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import GetReceipts, PublicationStatus
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Upload
@@ -88,11 +88,11 @@ class Receipt:
     def __init__(self, connection: NodeConnection, segment_id: str, receipt_id: str | None = None) -> None:
         self.segment_id = segment_id
         self._receipt_id = receipt_id
-        self._connection: NodeConnection | tuple[Path, float] = connection
+        self._connection: NodeConnection | tuple[Path | None, float] = connection
 
     def __getstate__(self) -> dict[str, Any]:
         """Replace the connection by its kit path and timeout, so that a shared checkpoint contains no token."""
-        if isinstance(connection := self._connection, NodeConnection) and connection.kit_path:
+        if isinstance(connection := self._connection, NodeConnection):
             return vars(self) | {"_connection": (connection.kit_path, connection.timeout_seconds)}
         return vars(self)
 
@@ -106,7 +106,13 @@ class Receipt:
 
     def _request_status(self, wait_seconds: float, deadline: Deadline | None) -> ReceiptStatus:
         if isinstance(connection := self._connection, tuple):
-            connection = self._connection = NodeConnection.from_agent_kit(*connection)
+            kit_path, timeout_seconds = connection
+            if kit_path is None:
+                raise ConfigurationError(
+                    f"The receipt of segment {self.segment_id} has no kit path, because a release before 0.2.0 created "
+                    "it. Call Agent.flush(), or publish the segment again."
+                )
+            connection = self._connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
         (status,) = _request_statuses(connection, [self], 0.0 if self._was_saved else wait_seconds, deadline)
         if status == "unknown":
             raise _create_loss_error([self.segment_id])
