@@ -103,6 +103,7 @@ class Agent:
         """Publish columns of equal row count, and return once they are durable in the site's outbox."""
         self._channel.check_usable()
         receipt = publish_segment(self._connection, self.name, arrays, task, self._session.id)
+        self._session.published_ids.append(receipt.segment_id)
         self._unconfirmed.add_receipt(receipt)
         return receipt
 

@@ -13,10 +13,11 @@ from replayhub.client.arguments import (
     validate_count,
 )
 from replayhub.client.connection import Deadline, NodeConnection
-from replayhub.client.segments import Segment, read_segment
-from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError
+from replayhub.client.segments import ReadProgress, Segment, read_segment
+from replayhub.errors import NotFoundError, OverloadedError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.names import is_segment_id, validate_segment_id
 from replayhub.transport.messages.agent import Delivery
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
 from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, FindExcluded, LocateSegment, SampleSegments
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS
 
@@ -51,8 +52,12 @@ class Reader:
     def get_segment(self, segment_id: str) -> Segment:
         """Return a segment that is listed, or queued at this site. Raise SegmentPrunedError or NotFoundError."""
         request = LocateSegment(validate_segment_id(segment_id))
-        delivery = self._connection.call(request)
-        return self._connection.retry(lambda: self._read_delivery(delivery))
+        deadline = Deadline(self._connection.timeout_seconds)
+        progress = ReadProgress(deadline)
+        # Each attempt locates the segment again, because the site may have evicted it since the previous one.
+        return self._connection.retry(
+            lambda: self._read_delivery(self._connection.call_once(request, deadline), progress), deadline
+        )
 
     def find_excluded(self, segment_ids: Iterable[str], *, may_be_incomplete: bool = False) -> set[str]:
         """Return those of `segment_ids` that are pruned, or that this reader's agent has rejected.
@@ -74,8 +79,9 @@ class Reader:
         seed: int | None = None,
         tasks: str | Iterable[str] | None = None,
     ) -> list[Segment]:
-        """Return `count` listed segments in random order, or none if none is listed. Omits rejected and lost ones.
+        """Return `count` listed segments in random order, or none if none is listed.
 
+        Rejected and lost segments are omitted. While only some hubs are down, others replace the unreadable ones.
         By default, `count` is split evenly among tasks, and within a task among sites. A segment repeats only if its
         task and site have fewer segments than their share. While the site's catalog is unchanged, a `seed` gives the
         same result.
@@ -89,19 +95,35 @@ class Reader:
         )
         deadline = Deadline(self._connection.timeout_seconds)
         segments: dict[str, Segment] = {}
+        unavailable_ids: dict[str, None] = {}
+        progress = ReadProgress(deadline)
 
         def read_sample() -> list[Segment]:
+            nonlocal progress
+            request.unavailable_ids = list(unavailable_ids)[-MAX_BATCH_ID_COUNT:]
             deliveries = self._connection.call(request, deadline)
-            try:
-                for delivery in deliveries:
-                    if delivery.segment.id not in segments:
-                        segments[delivery.segment.id] = self._read_delivery(delivery)
-                        deadline.restart_timer()
-            except (SegmentPrunedError, NotFoundError) as error:
-                raise UnavailableError(f"A sampled segment could not be read. {error}") from error
+            last_error = None
+            for segment_id, delivery in {item.segment.id: item for item in deliveries}.items():
+                if segment_id in segments:
+                    continue
+                try:
+                    segments[segment_id] = self._read_delivery(delivery, progress)
+                except (SegmentPrunedError, NotFoundError) as error:
+                    raise UnavailableError(f"A sampled segment could not be read. {error}") from error
+                except UnavailableError as error:
+                    if isinstance(error, UnreachableError | OverloadedError) or not deadline.remaining_seconds:
+                        raise
+                    unavailable_ids[segment_id], last_error = None, error  # The next draw may replace it.
+                else:
+                    unavailable_ids.pop(segment_id, None)
+                    deadline.restart_timer()
+                    progress = ReadProgress(deadline)
+            if last_error:
+                raise last_error
             return [segments[delivery.segment.id] for delivery in deliveries]
 
         return self._connection.retry(read_sample, deadline)
 
-    def _read_delivery(self, delivery: Delivery) -> Segment:
-        return Segment(delivery.segment, read_segment(self._connection.channel, delivery, INACTIVITY_TIMEOUT_SECONDS))
+    def _read_delivery(self, delivery: Delivery, progress: ReadProgress) -> Segment:
+        data = read_segment(self._connection.channel, delivery, INACTIVITY_TIMEOUT_SECONDS, progress)
+        return Segment(delivery.segment, data)

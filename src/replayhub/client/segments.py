@@ -3,8 +3,9 @@
 import contextlib
 import io
 import os
-from typing import Any
+from typing import Any, Literal
 
+from replayhub.client.connection import Deadline
 from replayhub.client.resident_memory import load_resident
 from replayhub.errors import InvalidSegmentError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import compute_segment_id, decode_arrays
@@ -46,7 +47,25 @@ class Segment:
         return f"Segment(id={self.id!r}, task={self.task!r}, site={self.site!r}, redelivered={self.redelivered})"
 
 
-def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: float) -> memoryview:
+class ReadProgress:
+    """Restarts the retry deadline of one read whenever one of its byte counts reaches a new maximum.
+
+    A transfer that keeps failing at the same offset restarts nothing, so its retries end.
+    """
+
+    def __init__(self, deadline: Deadline) -> None:
+        self._deadline = deadline
+        self._max_byte_counts = {"site": 0, "client": 0, "failure": -1}
+
+    def record_bytes(self, stage: Literal["site", "client", "failure"], byte_count: int) -> None:
+        if byte_count > self._max_byte_counts[stage]:
+            self._max_byte_counts[stage] = byte_count
+            self._deadline.restart_timer()
+
+
+def read_segment(
+    channel: BlockingChannel, delivery: Delivery, timeout_seconds: float, progress: ReadProgress | None = None
+) -> memoryview:
     """Return the bytes of a segment, from the site's file if that is intact.
 
     R7: the site's hash does not cover a page that was evicted and read from the disk again, and no process can tell
@@ -62,18 +81,28 @@ def read_segment(channel: BlockingChannel, delivery: Delivery, timeout_seconds: 
                 if compute_segment_id([data]) == entry.id:
                     return data
     while True:
+        request_deadline = Deadline(timeout_seconds)
         try:
-            return download_segment(channel, entry.id, timeout_seconds)
-        except UnreachableError:
+            return download_segment(channel, entry.id, timeout_seconds, progress)
+        except UnavailableError as error:
             if delivery.changed_ns is not None:
+                raise
+            if progress and request_deadline.remaining_seconds:
+                # It did not time out, so the site's download may have made progress until now.
+                progress.record_bytes("failure", delivery.downloaded_bytes)
+            if not isinstance(error, UnreachableError):
                 raise
             # The site answers for an uncached segment only after its own download, which may still make progress.
             previous, delivery = delivery, channel.call(LocateSegment(entry.id), PROGRESS_TIMEOUT_SECONDS)
             if delivery.changed_ns is None and delivery.downloaded_bytes <= previous.downloaded_bytes:
                 raise
+            if progress:
+                progress.record_bytes("site", entry.size if delivery.changed_ns else delivery.downloaded_bytes)
 
 
-def download_segment(channel: BlockingChannel, segment_id: str, timeout_seconds: float) -> memoryview:
+def download_segment(
+    channel: BlockingChannel, segment_id: str, timeout_seconds: float, progress: ReadProgress | None
+) -> memoryview:
     data = bytearray()
     try:
         with channel.get_segment(segment_id, timeout_seconds) as (size, chunks):
@@ -81,6 +110,8 @@ def download_segment(channel: BlockingChannel, segment_id: str, timeout_seconds:
             for chunk in chunks:
                 verifier.update(chunk)
                 data += chunk
+                if progress:
+                    progress.record_bytes("client", len(data))
         verifier.finish()  # R7
     except InvalidSegmentError as error:
         channel.call(ReportCorruption(segment_id))

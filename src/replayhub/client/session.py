@@ -37,6 +37,7 @@ class ClientSession:
         self.yielded: Checkpoint | None = None  # Covers the IDs that `uncommitted_ids` has evicted.
         self.uncovered_count = 0  # Of the segments yielded since `committed` and `yielded`.
         self.timed_out_ids: set[str] = set()  # The deliveries that were unreadable when a pull last timed out.
+        self.published_ids: deque[str] = deque(maxlen=MAX_BATCH_ID_COUNT)  # The latest, in case the site loses them.
         self.witnessed_disk: DiskVersion | None = None
         self.pull_number = 0
         self._rejected_ids: dict[str, None] = {}  # The latest, in case the site loses them before a hub has them.
@@ -57,6 +58,7 @@ class ClientSession:
             yielded=yielded,
             rejected_ids=list(self._rejected_ids),
             previous_number=self._open_number,
+            published_ids=list(self.published_ids),
         )
 
     def complete_open(self, request: OpenAgent, committed: OpenedCheckpoint) -> None:

@@ -29,7 +29,11 @@ class ReaderRequests:
     async def handle_sample(self, _principal: Principal, request: SampleSegments) -> list[Delivery]:
         lost, cache = self._lost_segments, self._node.cache
         unreadable_ids = {key for key in lost.list_unavailable() if key in lost and key not in cache}
-        adds = await self._sampler.sample_adds(request, unreadable_ids | self._get_rejected_ids(request.agent))
+        excluded_ids = unreadable_ids | self._get_rejected_ids(request.agent)
+        # If all hubs are up, a failure is transient. If none is, replacements would restrict the sample to the cache.
+        is_partial_outage = {link.is_up for link in self._node.links} == {False, True}
+        replaced_ids = request.unavailable_ids if is_partial_outage else []
+        adds = await self._sampler.sample_adds(request, excluded_ids, replaced_ids)
         return [create_delivery(self._node.cache, SegmentEntry.from_add(add)) for add in adds]
 
     async def handle_find_excluded(self, _principal: Principal, request: FindExcluded) -> list[str]:

@@ -1,6 +1,7 @@
 """The publications that no add attributes to their agent, because another agent published the same content first.
 
-The catalog cannot restore them after a disk loss, so reports and checkpoints include them.
+The catalog cannot restore them after a disk loss, so reports and checkpoints include them, and a process that reopens
+its session presents its latest publications.
 """
 
 import functools
@@ -43,6 +44,16 @@ class RepeatedPublications:
             sql = f"SELECT lower(hex(id)), agent FROM publications WHERE {ID_IN_LIST}"
             rows = transaction.query(sql, encode_list(sorted(segment_id for segment_id, _, _ in named)))
             self._insert_rows(transaction, [row for row in rows if (row[0], self._node.name, row[1]) not in named])
+
+    async def restore_publications(self, agent_name: str, segment_ids: list[str]) -> None:
+        """Record those of the agent's `segment_ids` that are listed, but by no add that names it."""
+        publisher = self._node.name, agent_name
+        positions = BitMap64(
+            min(adds)
+            for adds in self._node.catalog.look_up(segment_ids, skip_damaged_adds=True).adds.values()
+            if all((add.site, add.agent) != publisher for add in adds.values())
+        )
+        await self.restore_positions(agent_name, positions)
 
     async def restore_positions(self, agent_name: str, positions: BitMap64) -> None:
         missing = positions - self.get_positions(agent_name)

@@ -31,6 +31,29 @@ def draw_evenly(population_count: int, count: int, random: Random) -> list[int]:
     return [index for _ in range(repeat_count) for index in indices] + random.sample(indices, remainder)
 
 
+def replace_positions(positions: list[int], groups: dict[Group, BitMap64], replaced: BitMap64, seed: int) -> list[int]:
+    """Replace the members of `replaced` in `positions`: from the same group, else from the same task, else from any.
+
+    Each index takes the first candidate after a point that depends only on `seed`. So a larger `replaced` keeps most
+    earlier replacements, and a reader's retries converge. If no candidate remains, `positions` is unchanged.
+    """
+    candidates = {group: remaining for group, members in groups.items() if (remaining := members - replaced)}
+    if not candidates:
+        return positions
+    result, drawn = list(positions), BitMap64(positions)
+    undrawn = {group: members - drawn for group, members in candidates.items()}
+    original_groups = {position: group for group, members in groups.items() for position in members & drawn & replaced}
+    for index, position in enumerate(positions):
+        if group := original_groups.get(position):
+            random = Random(f"{seed}/{index}")
+            if group not in candidates:
+                group = random.choice([other for other in candidates if other.task == group.task] or list(candidates))
+            start, pool = groups[group][random.randrange(len(groups[group]))], undrawn[group] or candidates[group]
+            result[index] = pool[pool.rank(start) % len(pool)]
+            undrawn[group].discard(result[index])
+    return result
+
+
 class SegmentSampler:
     """Keeps one compressed bitmap of catalog positions for each task and site: about two bytes for each segment."""
 
@@ -41,16 +64,16 @@ class SegmentSampler:
         self._stale = BitMap64()  # Indexed positions that were collected or restored afterwards.
         catalog.rewrite_listeners.append(self._mark_stale)
 
-    async def sample_adds(self, request: SampleSegments, excluded_ids: Iterable[str] = ()) -> list[Add]:
+    async def sample_adds(
+        self, request: SampleSegments, excluded_ids: Iterable[str] = (), replaced_ids: Sequence[str] = ()
+    ) -> list[Add]:
         deadline = get_time() + MAX_INDEXING_SECONDS
         while self._index_next_page():
             if get_time() >= deadline:
                 raise UnavailableError("The site is still indexing its catalog for sampling. Retry.")
             await asyncio.sleep(0)
         # P5: no await follows the last update, so the index holds exactly the segments that are live now.
-        excluded = BitMap64(
-            [position for adds in self._catalog.look_up(excluded_ids).adds.values() for position in adds]
-        )
+        excluded = self._find_positions(excluded_ids)
         groups = {
             group: candidates
             for group, indexed in sorted(self._positions.items())
@@ -60,8 +83,13 @@ class SegmentSampler:
         random = Random(request.seed)
         positions = self._draw_positions(groups, request.balance, request.count, random) if groups else []
         random.shuffle(positions)
+        if replaced_ids:
+            positions = replace_positions(positions, groups, self._find_positions(replaced_ids), request.seed)
         adds = self._catalog.read_adds(set(positions))
         return [adds[position] for position in positions]
+
+    def _find_positions(self, segment_ids: Iterable[str]) -> BitMap64:
+        return BitMap64([position for adds in self._catalog.look_up(segment_ids).adds.values() for position in adds])
 
     def _mark_stale(self, positions: list[int]) -> None:
         self._stale |= self._indexed & BitMap64(positions)

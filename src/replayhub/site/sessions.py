@@ -70,6 +70,7 @@ class Sessions:
         self._network_id = network_id
         self._uncovered_cursors: dict[str, list[str]] = {}  # The latest two of each agent, as one open has two.
         self._reserved_names: set[str] = set()
+        self._latest_opens: dict[str, tuple[str, Checkpoint | None]] = {}  # Each agent's session ID and checkpoint.
 
     def get_session(self, request: SessionRequest[Any]) -> tuple[Cursor, Session]:
         """Return the cursor and session of `request`, if it is from the process that owns the agent name."""
@@ -94,15 +95,28 @@ class Sessions:
             raise UnavailableError(f"{self._node.name} was rebuilt after disk_generation was read. Read it again.")
         async with self._cursors.locks.hold(request.agent):
             cursor = self._cursors.get_or_create(request.agent)
-            if cursor.session is None or cursor.session.id != request.session:  # Otherwise, this is a retry.
+            if not self._is_applied(cursor, request):
                 cursor = await self._open_session(cursor, request)
                 self._node.check_not_recovering()
                 with self._reserve_name(request.agent):
                     await self._cursors.save([cursor])
+                self._latest_opens[request.agent] = request.session, request.checkpoint
             # An unchecked disk may have forgotten opens, so its count could fence this session after a recovery.
             number = OpenNumber(cursor.creation_id, cursor.open_count) if self._node.is_ready else None
             checkpoint = self._export_committed(cursor)
             return OpenedCheckpoint(**asdict(checkpoint), disk=self._node.disk.get_version(), number=number)
+
+    def _is_applied(self, cursor: Cursor, request: OpenAgent) -> bool:
+        """Return whether `request` repeats the open of the present session. Refuse any other load into it."""
+        if cursor.session is None or cursor.session.id != request.session:
+            return False
+        if request.checkpoint is None:
+            return True
+        session_id, checkpoint = self._latest_opens.get(request.agent, (None, None))
+        is_known = session_id == request.session
+        if cursor.session.batch_number or (is_known and checkpoint != request.checkpoint):
+            raise ConflictError(f"Session {request.session} is already open. Load a checkpoint with a new session ID.")
+        return is_known  # After a restart, the checkpoint is loaded again. The session has had no batch.
 
     def _is_provisional(self, cursor: Cursor) -> bool:
         """Return whether a recovery may yet replace the cursor from which the session started."""
@@ -156,6 +170,8 @@ class Sessions:
         cursor, committed = await self._apply_reserved_keys(cursor, committed)
         if has_own_cursor or request.agent not in self._cursors.by_agent:
             cursor = cursor.with_committed(committed, request.session)
+        if request.published_ids:
+            await self._repeats.restore_publications(request.agent, request.published_ids)
         if request.rejected_ids:
             rejections = merge_rejected_ids(self._catalog, cursor.rejections, request.rejected_ids)
             cursor = replace(cursor, rejections=rejections)
@@ -234,6 +250,7 @@ class Sessions:
                 raise NotFoundError(f"{self._node.name} has no agent {request.agent}. See 'replayhub agent list'.")
             fenced_ids = *cursor.list_session_ids(), self._get_wildcard()
             await self._cursors.remove(replace(cursor, fenced_session_ids=fenced_ids))
+            self._latest_opens.pop(request.agent, None)
             return Empty()
 
     async def handle_get_initial_checkpoint(self, _principal: Principal, request: GetInitialCheckpoint) -> Checkpoint:
@@ -242,7 +259,7 @@ class Sessions:
     async def _select_skipped(self, start: Start) -> DotSet:
         """Return what a new agent does not need to learn."""
         if start == "all":
-            return DotSet()
+            return DotSet()  # This is right on any old disk, so it needs no rollback check.
         if not self._mirror.has_caught_up:
             raise UnavailableError(f"{self._node.name} must mirror the catalog before it can apply start={start!r}.")
         self._node.check_ready()

@@ -15,7 +15,6 @@ from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
-from replayhub.node.relay import open_file_or_relay
 from replayhub.node.schemas import enforce_schema
 from replayhub.site import discards, outbox_monitor, prefetch, reporter
 from replayhub.site.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
@@ -33,6 +32,7 @@ from replayhub.site.prune_feed import list_prunes
 from replayhub.site.reader_requests import ReaderRequests
 from replayhub.site.recovery import SiteRecovery, is_registered
 from replayhub.site.reupload import Reuploader
+from replayhub.site.segment_reads import SegmentReads
 from replayhub.site.sessions import Sessions
 from replayhub.site.unchecked_publications import UncheckedPublications
 from replayhub.site.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
@@ -95,9 +95,11 @@ class Site(Node):
             self.unchecked_publications,
         )
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
-        self.read_pool = AdmissionPool(
-            "downloads", environment.random, slot_count=64, client_slot_count=64, client_queue_length=256
+        self.read_pool, self.fetch_pool = (
+            AdmissionPool(name, environment.random, slot_count=64, client_slot_count=64, client_queue_length=256)
+            for name in ("downloads", "uncached downloads")
         )
+        self._segment_reads = SegmentReads(self, self.read_pool, self.fetch_pool)
         if options.download_bytes_per_second:
             self.fetcher.rate_limiter = RateLimiter(options.download_bytes_per_second)
         self.routes = self._create_routes()
@@ -108,7 +110,7 @@ class Site(Node):
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self.handle_corruption_report),
             agent.GetDiskGeneration: self._create_offline_route(self.sessions.handle_get_generation),
-            agent.GetInitialCheckpoint: Route(AGENTS, self.sessions.handle_get_initial_checkpoint),
+            agent.GetInitialCheckpoint: self._create_offline_route(self.sessions.handle_get_initial_checkpoint),
             agent.OpenAgent: self._create_offline_route(self.sessions.handle_open),
             agent.Pull: self._create_offline_route(self.deliverer.handle_pull),
             agent.CountPending: self._create_offline_route(self.deliverer.handle_count_pending),
@@ -235,8 +237,7 @@ class Site(Node):
     async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
         await self.rollback_check.wait_for_first_attempt()
         self.check_ready()
-        opening = open_file_or_relay(self, segment_id, may_fetch=True)
-        async with self.read_pool.admit(principal.name), self.verify_on_disk_error(segment_id), opening as source:
+        async with self._segment_reads.open_segment(principal.name, segment_id) as source:
             yield source
 
     async def verify_durable_file(self, segment_id: str) -> None:

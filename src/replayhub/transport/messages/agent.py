@@ -78,13 +78,14 @@ class OpenAgent(SessionRequest[OpenedCheckpoint]):
     """Fences any other session, and returns the committed cursor. What is handed but not committed comes again."""
 
     start: Start = "all"
-    checkpoint: Checkpoint | None = None  # Becomes the committed cursor.
+    checkpoint: Checkpoint | None = None  # Becomes the committed cursor. Except in a retry, it needs a new `session`.
     previous_session: Name | None = None  # If set, raise AgentFencedError instead of fencing any session but this one.
     disk_generation: int | None = None  # If set, a delayed copy of this request cannot fence anyone after a rebuild.
     yielded_ids: SegmentIds = []  # What `previous_session` yielded after `checkpoint`. It does not come again.
     yielded: Checkpoint | None = None  # From `CreateCheckpoint`. It covers what no longer fits `yielded_ids`.
     rejected_ids: SegmentIds = []  # What this process has rejected.
     previous_number: OpenNumber | None = None  # The `number` of `previous_session`.
+    published_ids: SegmentIds = []  # The latest that this process has published. They are not delivered to it.
 
 
 class Delivery(msgspec.Struct, gc=False):

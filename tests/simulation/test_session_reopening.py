@@ -1,0 +1,90 @@
+"""What an open restores, loads or refuses."""
+
+import msgspec
+import pytest
+
+from replayhub.errors import ConflictError, UnavailableError
+from replayhub.transport.messages.agent import Checkpoint, OpenAgent, Pull
+from tests.harness import create_arrays, get_sorted_ids
+
+
+def restart_site(world):
+    world.site.crash()
+    world.site.start()
+    world.run_coroutine(world.wait_until(lambda: world.site.node))
+
+
+def test_running_agent_gets_no_own_repeat_after_a_disk_loss(world):
+    agent, writer, arrays = world.open_agent(), world.open_agent("writer"), create_arrays()
+    writer.publish(arrays, "liver").wait()
+    other_ids = world.add_segments(1)
+    world.advance_time(7)
+    world.partition_machines([world.site])  # No report contains the repeat.
+    agent.publish(arrays, "liver")
+    world.site.replace_disk()
+    world.network.dropped_pairs.clear()
+    world.site.start()
+    assert get_sorted_ids(agent.pull()) == other_ids
+    agent.rewind()
+    assert get_sorted_ids(agent.pull()) == other_ids
+
+
+@pytest.fixture
+def checkpoints(world):
+    """The checkpoints of `learner` before and after the network's only segment."""
+    world.add_segments(1)
+    agent = world.open_agent()
+    initial_state = agent.state_dict()
+    assert len(list(agent.pull())) == 1
+    return [msgspec.convert(state, Checkpoint) for state in (initial_state, agent.state_dict())]
+
+
+def test_open_session_accepts_a_retry_but_no_other_load(world, checkpoints):
+    request = OpenAgent("learner", "session", checkpoint=checkpoints[0])
+    assert world.call_node(world.site, request).number == world.call_node(world.site, request).number
+    with pytest.raises(ConflictError, match="new session ID"):
+        world.call_node(world.site, OpenAgent("learner", "session", checkpoint=checkpoints[1]))
+    assert world.call_node(world.site, Pull("learner", "session", 1, 1, wait_seconds=5)).deliveries
+    with pytest.raises(ConflictError, match="new session ID"):
+        world.call_node(world.site, request)
+
+
+@pytest.mark.parametrize("index", [0, 1], ids=["other", "retry"])
+def test_restarted_site_loads_a_checkpoint_into_a_session_without_batches(world, checkpoints, index):
+    world.call_node(world.site, OpenAgent("learner", "session", checkpoint=checkpoints[1]))
+    restart_site(world)
+    world.advance_time(7)
+    world.call_node(world.site, OpenAgent("learner", "session", checkpoint=checkpoints[index]))
+    assert len(world.call_node(world.site, Pull("learner", "session", 1, 1, wait_seconds=5)).deliveries) == 1 - index
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_learner_without_a_checkpoint_starts_at_a_site_that_restarted_offline(world, is_rolled_back):
+    agent = world.open_agent()
+    world.site.take_backup()
+    segment_ids = sorted(world.add_segments(3))
+    assert get_sorted_ids(agent.pull()) == segment_ids
+    agent.commit()
+    if is_rolled_back:
+        world.roll_back_site(offline_seconds=200)
+    else:
+        world.partition_machines([world.site])
+        world.schedule(200, world.network.dropped_pairs.clear)
+        restart_site(world)
+    agent = world.open_agent()
+    agent.rewind()
+    receipt = agent.publish(create_arrays(), "liver")
+    agent.state_dict()
+    agent.commit()
+    assert not world.site.node.is_ready
+    receipt.wait(400)
+    world.advance_time(30)
+    assert [(segment.id in segment_ids, segment.redelivered) for segment in agent.pull()] == [(True, True)] * 3
+
+
+def test_rewind_to_now_waits_for_the_rollback_check(world):
+    agent = world.open_agent(start="now")
+    world.partition_machines([world.site])
+    restart_site(world)
+    with pytest.raises(UnavailableError):
+        agent.rewind()
