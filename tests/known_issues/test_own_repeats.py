@@ -1,0 +1,18 @@
+"""Open faults of publications whose content another agent published first."""
+
+import pytest
+
+from tests.harness import create_arrays
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GL5: only the site and the process had the repeat")
+def test_own_repeat_is_not_delivered_after_the_loss_of_the_site_disk_and_the_process(world):
+    agent, arrays = world.open_agent(), create_arrays()
+    world.open_agent("writer").publish(arrays, "liver").wait()
+    world.advance_time(7)
+    world.partition_machines([world.site])
+    agent.publish(arrays, "liver")
+    world.site.replace_disk()
+    world.network.dropped_pairs.clear()
+    world.site.start()
+    assert not list(world.open_agent().pull())
