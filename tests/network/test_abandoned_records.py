@@ -42,6 +42,16 @@ def test_recall_names_the_segments_that_only_a_site_lists(network):
     wait_until(lambda: segment_id not in network.sites[0].list_segment_ids())
 
 
+def test_checks_name_the_segments_that_only_a_site_lists(network):
+    [segment_id] = publish_saved(network.open_agent("writer"))
+    wait_until(lambda: segment_id in network.sites[0].list_segment_ids())
+    abandon_running_hubs(network)
+
+    wait_until(lambda: segment_id in network.run_admin_cli("status", "--check", expected_exit_code=None).stdout)
+    for command in (["status", "--check"], ["doctor"], ["verify"]):
+        assert segment_id in network.run_admin_cli(*command, expected_exit_code=1).stdout
+
+
 def test_recall_accepts_names_that_only_a_site_lists(network):
     [segment_id] = publish_saved(network.open_agent("writer"), task="spleen")
     wait_until(lambda: segment_id in network.sites[0].list_segment_ids())

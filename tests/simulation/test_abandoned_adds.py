@@ -3,18 +3,18 @@
 import pytest
 
 from replayhub.transport.messages.admin import AbandonedSegments, ListAbandonedSegments, RemoveHub
-from replayhub.transport.messages.status import SegmentFilter
+from replayhub.transport.messages.status import GetStatus, SegmentFilter
 
 pytestmark = pytest.mark.parametrize("world", [4], indirect=True)
 
 
-def abandon_segment(world, *, is_site_running=True):
-    upload = world.create_upload(0)
+def abandon_segment(world, *, is_site_running=True, earlier_uploads=()):
     for hub in world.hubs[:2]:
         hub.crash()
-    world.run_coroutine(world.publish_segment(upload))
-    world.run_coroutine(world.wait_until(lambda: upload.id in world.site.node.cache))
-    world.run_coroutine(world.wait_until(lambda: world.site.node.catalog.get_add(upload.id)))
+    for upload in (*earlier_uploads, world.create_upload(0)):
+        world.run_coroutine(world.publish_segment(upload))
+        world.run_coroutine(world.wait_until(lambda key=upload.id: key in world.site.node.cache))
+        world.run_coroutine(world.wait_until(lambda key=upload.id: world.site.node.catalog.get_add(key)))
     if not is_site_running:
         world.site.crash()
     for hub in (removed_hubs := world.hubs[2:]):
@@ -46,7 +46,7 @@ def test_truncated_report_is_named_until_its_segments_are_listed_again(world, mo
     for module in ("site.abandoned_adds", "hub.recall_requests"):
         monkeypatch.setattr(f"replayhub.{module}.MAX_ABANDONED_ADD_COUNT", 1)
     upload = abandon_segment(world)
-    assert list_abandoned(world, tasks=["brain"]) == AbandonedSegments([], [world.site.name], [])
+    assert list_abandoned(world, tasks=["liver"]) == AbandonedSegments([upload.id], [world.site.name], [])
     world.run_coroutine(world.publish_segment(upload))
     world.advance_time(15)
     assert list_abandoned(world) == AbandonedSegments([], [], [])
@@ -58,3 +58,39 @@ def test_site_that_is_down_since_the_removal_is_named_until_it_reports(world):
     world.site.start()
     world.advance_time(30)
     assert list_abandoned(world) == AbandonedSegments([upload.id], [], [])
+
+
+def test_truncated_report_is_named_only_if_an_omitted_segment_may_match(world, monkeypatch):
+    for module in ("site.abandoned_adds", "hub.recall_requests"):
+        monkeypatch.setattr(f"replayhub.{module}.MAX_ABANDONED_ADD_COUNT", 1)
+    uploads = [world.create_upload(1, "spleen")]
+    uploads.append(abandon_segment(world, earlier_uploads=uploads))
+    first_time, last_time = (world.site.node.catalog.get_add(upload.id).time for upload in uploads)
+    for selectors in ({"tasks": ["liver"]}, {"tasks": ["spleen"]}, {"since": last_time}, {"until": first_time + 1}):
+        assert list_abandoned(world, **selectors).truncated_sites == [world.site.name]
+    for selectors in ({"tasks": ["brain"]}, {"agents": ["other"]}, {"since": last_time + 1}, {"until": 1.0}):
+        assert list_abandoned(world, **selectors) == AbandonedSegments([], [], [])
+
+
+def test_site_names_and_keeps_its_cached_copy_until_a_hub_lists_the_segment(world):
+    upload = abandon_segment(world)
+    assert world.call_node(world.site, GetStatus()).abandoned_ids == [upload.id]
+    world.site.crash()
+    world.partition_machines([world.site])
+    world.site.start()
+    world.advance_time(10)
+    assert world.site.node.cache.may_be_last_copy(upload.id)
+
+    world.network.dropped_pairs.clear()
+    world.run_coroutine(world.publish_segment(upload))
+    world.advance_time(60)
+
+    assert not world.site.node.cache.may_be_last_copy(upload.id)
+    assert world.call_node(world.site, GetStatus()).abandoned_ids == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GO7: no site uploads a segment that no hub lists")
+def test_cached_copy_returns_to_the_hubs(world):
+    upload = abandon_segment(world)
+    world.advance_time(120)
+    assert world.hubs[0].node.catalog.get_add(upload.id)

@@ -8,9 +8,11 @@ import msgspec
 
 from replayhub.client.fan_out import run_for_each
 from replayhub.client.health import (
+    ABANDONMENT_REMEDY,
     LOSS_REMEDY,
     SLOW_LINK_REMEDY,
     collect_status,
+    describe_abandonment,
     describe_incomplete_count,
     describe_link,
     describe_losses,
@@ -166,6 +168,8 @@ def _check_site(site: SiteStatus) -> Iterator[Finding]:
         "error" if site.is_link_too_slow else "ok", "bandwidth", site.name, describe_link(site), SLOW_LINK_REMEDY
     )
     yield from (Finding("error", "outbox", *problem) for problem in find_outbox_problems(site))
+    if site.abandoned_count:
+        yield Finding("error", "copies", site.name, describe_abandonment(site), ABANDONMENT_REMEDY)
     for fault in site.storage_faults:
         yield Finding("error", "disk", site.name, fault, "Check its disk, and the permissions in its data directory.")
     if site.mirror_error:

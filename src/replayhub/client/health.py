@@ -21,6 +21,10 @@ FIRST_REPORT_SECONDS = 10.0
 MIN_FREE_BYTES = 500 * 10**6
 POLL_INTERVAL_SECONDS = 0.5
 LOSS_REMEDY = "Start any stopped site, restore the files or publish them again. To give them up, prune their IDs."
+ABANDONMENT_REMEDY = (
+    "Start any stopped hub, or run 'replayhub hub import' for the removed ones. Otherwise pull the segments at a site "
+    "that caches them and publish the files again, or prune their IDs."
+)
 SLOW_LINK_REMEDY = "Raise its bandwidth or download_rate_limit, or narrow prefetch_tasks in site.toml."
 
 
@@ -113,6 +117,11 @@ def describe_losses(hub: HubStatus) -> str:
     return f"{hub.name} reports lost segments, of which no hub has a copy: {_format_ids(hub.lost_count, hub.lost_ids)}."
 
 
+def describe_abandonment(site: SiteStatus) -> str:
+    segments = _format_ids(site.abandoned_count, site.abandoned_ids)
+    return f"{site.name} lists saved segments that no reachable hub lists: at least {segments}."
+
+
 def _describe_unlisted(hub: HubStatus) -> str:
     named_ids = [segment_id for group in hub.unlisted_ids.values() for segment_id in group]
     return (
@@ -188,6 +197,8 @@ def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
     yield from _find_node_problems(site)
     yield from find_disk_problems(site)
     yield from map(str, find_outbox_problems(site))
+    if site.abandoned_count:
+        yield f"{describe_abandonment(site)} {ABANDONMENT_REMEDY}"
     if site.storage_faults:
         yield f"{site.name} has a storage fault. {' '.join(site.storage_faults)}"
     if site.mirror_error:

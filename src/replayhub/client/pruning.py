@@ -142,8 +142,13 @@ def _query_after_abandonment(client: NetworkClient, request: Request[R]) -> dict
     return run_for_each(client.urls, lambda name: client.probe_hub(name, request), math.inf).results
 
 
+def list_abandoned_ids(client: NetworkClient, segment_filter: SegmentFilter) -> list[str]:
+    results = _query_after_abandonment(client, ListAbandonedSegments(segment_filter))
+    return sorted({segment_id for result in results.values() for segment_id in result.ids})
+
+
 def has_abandoned_match(client: NetworkClient, segment_filter: SegmentFilter) -> bool:
-    return any(item.ids for item in _query_after_abandonment(client, ListAbandonedSegments(segment_filter)).values())
+    return bool(list_abandoned_ids(client, segment_filter))
 
 
 def iterate_abandoned_names(client: NetworkClient, tasks: Iterable[str], agents: Iterable[str]) -> Iterator[UsedNames]:

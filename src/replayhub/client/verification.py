@@ -9,12 +9,13 @@ import msgspec
 
 from replayhub.client.connection import FIRST_RETRY_SECONDS, Deadline
 from replayhub.client.fan_out import run_for_each
-from replayhub.client.health import describe_unanswered_hubs
+from replayhub.client.health import ABANDONMENT_REMEDY, describe_unanswered_hubs
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient, describe_state, is_serving
+from replayhub.client.pruning import list_abandoned_ids
 from replayhub.errors import NotFoundError, ReplayHubError, UnavailableError
 from replayhub.transport.messages.admin import AuditCatalog, CountCopies, ScrubCatalog, ScrubReplicas
-from replayhub.transport.messages.status import HubStatus
+from replayhub.transport.messages.status import HubStatus, SegmentFilter
 from replayhub.units import format_count
 
 MAX_EXAMPLE_COUNT = 20
@@ -123,6 +124,11 @@ def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verifi
         problems.append(f"Copies were not counted. {error}")
     if copies.fault_count:
         problems.append(f"Fewer than two copies are reachable for {format_count(copies.fault_count, 'segment')}.")
+    if abandoned_ids := list_abandoned_ids(client, SegmentFilter()):
+        problems.append(
+            f"Sites list at least {format_count(len(abandoned_ids), 'saved segment')} that the hubs do not, such as "
+            f"{' '.join(abandoned_ids[:MAX_EXAMPLE_COUNT])}. {ABANDONMENT_REMEDY}"
+        )
     return Verification(audits, copies, problems)
 
 

@@ -71,7 +71,8 @@ class RecallRequests:
         truncated_sites = []
         for name, adds in self._reports.get_abandoned_adds().items():
             segment_ids.update(self._exclude_known([add.id for add in adds if request.filter.may_match(add)]))
-            if len(adds) == MAX_ABANDONED_ADD_COUNT and self._catalog.settings.get_access_state(name) != "revoked":
+            is_truncated = len(adds) == MAX_ABANDONED_ADD_COUNT
+            if is_truncated and request.filter.overlaps(self._reports.get_abandoned_bounds(name)):
                 truncated_sites.append(name)
         return AbandonedSegments(sorted(segment_ids), truncated_sites, self._reports.list_sites_unaware_of_removals())
 

@@ -27,7 +27,7 @@ from replayhub.transport.messages.replication import (
     SiteReport,
     StoreSiteReport,
 )
-from replayhub.transport.messages.status import ReportedSite, SiteStatus
+from replayhub.transport.messages.status import ReportedSite, SegmentFilter, SiteStatus
 from replayhub.transport.messages.sync import DiskVersion
 from replayhub.transport.service import Principal
 from replayhub.transport.tokens import TokenIndex
@@ -56,6 +56,7 @@ class _Summary(NamedTuple):
     agent_names: list[str]  # Of this report and all earlier ones, oldest first. So a forged report removes none.
     abandoned_adds: list[Add]
     abandoned_hub_names: list[str]
+    abandoned_bounds: SegmentFilter | None
 
 
 def _summarize_report(report: _StoredReport, time: float) -> _Summary:
@@ -72,6 +73,7 @@ def _summarize_report(report: _StoredReport, time: float) -> _Summary:
         names,
         report.abandoned_adds,
         report.abandoned_hub_names,
+        report.abandoned_bounds,
     )
 
 
@@ -190,6 +192,9 @@ class SiteReports:
 
     def get_abandoned_adds(self) -> dict[str, list[Add]]:
         return {summary.status.name: summary.abandoned_adds for summary in self._list_valid_summaries()}
+
+    def get_abandoned_bounds(self, site_name: str) -> SegmentFilter:
+        return self._summaries[site_name].abandoned_bounds or SegmentFilter()
 
     def list_sites_unaware_of_removals(self) -> list[str]:
         """Return the sites that may list abandoned adds, and have not reported them since every such removal."""

@@ -1,47 +1,98 @@
 """Finds the segments that this site lists and no hub does, because every hub with their add was removed."""
 
 import asyncio
+import contextlib
 import itertools
+import math
+from collections.abc import AsyncIterator
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add, Kind, decode_add
 from replayhub.catalog.view import PAGE_POSITION_COUNT
+from replayhub.errors import ReplayHubError
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
 from replayhub.transport.messages.recovery import GetRemovalSync
 from replayhub.transport.messages.replication import MAX_ABANDONED_ADD_COUNT
+from replayhub.transport.messages.status import SegmentFilter
 
 HEADS_TIMEOUT_SECONDS = 5.0
-MAX_HUB_NAME_COUNT = 256  # The limit of `SiteReport.abandoned_hub_names`.
+MAX_NAME_COUNT = 256  # The limit of `Names`.
+RANGES_KEY = "abandoned_ranges"
+
+SequenceRanges = dict[int, tuple[int, int]]  # The first and the last sequence, by stream.
 
 
 class AbandonedAdds:
     def __init__(self, node: Node) -> None:
         self.adds: list[Add] = []  # Hubs ignore those that they list, so a lagging hub's vector does no harm.
         self.hub_names: list[str] = []  # The removals that preceded the search for `adds`.
+        self.bounds: SegmentFilter | None = None  # If `adds` is truncated, this matches the omitted ones too.
         self._node = node
         self._catalog = node.catalog
+        # The dots that no hub had. They are stored, because the cache can evict before the first refresh.
+        self._ranges = self._stored_ranges = node.database.get_value(RANGES_KEY, SequenceRanges) or {}
+
+    def is_abandoned(self, segment_id: str) -> bool:
+        if not self._ranges:
+            return False
+        adds = self._catalog.look_up([segment_id], skip_damaged_adds=True).adds.get(segment_id, {})
+        return bool(adds) and all(map(self._is_in_ranges, adds))
+
+    def _is_in_ranges(self, position: int) -> bool:
+        stream, sequence = self._catalog.get_dot(position)
+        first, last = self._ranges.get(stream, (1, 0))
+        return first <= sequence <= last
 
     async def refresh_adds(self) -> None:
         catalog = self._catalog
         if not (hub_names := catalog.settings.list_abandoned_hub_names()):
             return
         own_heads, links = catalog.get_heads(Kind.ADD), self._node.links.list_reachable()
-        if responses := await call_each(links, GetRemovalSync(hub_names[0]), HEADS_TIMEOUT_SECONDS):
-            positions = BitMap64()
-            for stream, head in own_heads.items():
-                hub_head = max(response.heads.get(stream, 0) for response in responses.values())
-                if hub_head < head:
-                    positions.update(catalog.get_positions(stream, hub_head + 1, head))
-            self.adds, self.hub_names = await self._read_exclusive_adds(positions), hub_names[:MAX_HUB_NAME_COUNT]
+        if not (responses := await call_each(links, GetRemovalSync(hub_names[0]), HEADS_TIMEOUT_SECONDS)):
+            return
+        ranges, positions = {}, BitMap64()
+        for stream, head in own_heads.items():
+            hub_head = max(response.heads.get(stream, 0) for response in responses.values())
+            if hub_head < head:
+                ranges[stream] = hub_head + 1, head
+                positions.update(catalog.get_positions(stream, hub_head + 1, head))
+        adds = await self._read_exclusive_adds(positions)
+        if len(adds) < MAX_ABANDONED_ADD_COUNT:
+            self.bounds = None
+        elif self.bounds is None or ranges != self._ranges:
+            self.bounds = await self._compute_bounds(positions)
+        self.adds, self.hub_names, self._ranges = adds, hub_names[:MAX_NAME_COUNT], ranges if adds else {}
+        if self._ranges != self._stored_ranges:
+            with contextlib.suppress(ReplayHubError):  # On a full disk, the next refresh tries again.
+                await self._node.database.set_value(RANGES_KEY, self._ranges)
+                self._stored_ranges = self._ranges
+
+    async def _iterate_pages(self, positions: BitMap64) -> AsyncIterator[list[Add]]:
+        iterator = iter(positions)
+        while page := list(itertools.islice(iterator, PAGE_POSITION_COUNT)):
+            yield list(map(decode_add, filter(None, self._catalog.read_intact(page).values())))
+            await asyncio.sleep(0)
 
     async def _read_exclusive_adds(self, positions: BitMap64) -> list[Add]:
         """Return the first live adds at `positions` whose segment has no add elsewhere, as it has after an import."""
         adds: list[Add] = []
-        iterator = iter(positions)
-        while len(adds) < MAX_ABANDONED_ADD_COUNT and (page := list(itertools.islice(iterator, PAGE_POSITION_COUNT))):
-            page_adds = list(map(decode_add, filter(None, self._catalog.read_intact(page).values())))
+        async for page_adds in self._iterate_pages(positions):
             live = self._catalog.look_up((add.id for add in page_adds), skip_damaged_adds=True).adds
             adds += [add for add in page_adds if add.id in live and all(item in positions for item in live[add.id])]
-            await asyncio.sleep(0)
+            if len(adds) >= MAX_ABANDONED_ADD_COUNT:
+                break
         return adds[:MAX_ABANDONED_ADD_COUNT]
+
+    async def _compute_bounds(self, positions: BitMap64) -> SegmentFilter:
+        """Return a narrow filter that matches every add at `positions`."""
+        names: set[tuple[str, str, str]] = set()
+        since, until = math.inf, -math.inf
+        async for page_adds in self._iterate_pages(positions):
+            for add in page_adds:
+                names.add((add.task, add.site, add.agent))
+                since = min(since, add.time if add.earliest_time is None else add.earliest_time)
+                until = max(until, math.nextafter(add.time, math.inf))
+        columns = [sorted({item[index] for item in names}) for index in range(3)]
+        tasks, sites, agents = (column if len(column) <= MAX_NAME_COUNT else None for column in columns)
+        return SegmentFilter(tasks, sites, agents, since, until)

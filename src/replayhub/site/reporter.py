@@ -49,7 +49,7 @@ class Reporter:
         self._last_urgent_state: object = None
         self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
         self._exporter = CursorExporter(node.catalog, repeats)
-        self._abandoned = AbandonedAdds(node)
+        self.abandoned = AbandonedAdds(node)
         self._export_lock = asyncio.Lock()
         self._omitted_names: list[str] = []
         self._errors: dict[str, str] = {}  # Why the latest report was not stored, by hub name.
@@ -75,7 +75,7 @@ class Reporter:
             self._last_time, self._last_commit_count = get_time(), node.database.commit_count
             self._last_urgent_state = urgent_state
             self._informed_sessions.clear()
-            await self._abandoned.refresh_adds()
+            await self.abandoned.refresh_adds()
         elif get_time() < self._retry_time:
             return
         # A link has a new session once its hub has restarted, which it may have done with an empty disk.
@@ -146,7 +146,8 @@ class Reporter:
             rejected,
             node.environment.get_wall_time(),
             removed_agents={name: next(iter(ids), None) for name, ids in removals.items()},
-            abandoned_adds=self._abandoned.adds,
-            abandoned_hub_names=self._abandoned.hub_names,
+            abandoned_adds=self.abandoned.adds,
+            abandoned_hub_names=self.abandoned.hub_names,
+            abandoned_bounds=self.abandoned.bounds,
             histories=histories,
         )

@@ -24,7 +24,6 @@ class Reuploader:
         self._lost_segments = lost_segments
         self._uploader = uploader
         self._retry_times: dict[str, float] = {}
-        node.cache.may_be_last_copy = lost_segments.may_lack_replicas
 
     async def reupload_cached(self) -> None:
         """Make one pass over the unavailable segments. Each site starts at a random index, so few upload the same."""

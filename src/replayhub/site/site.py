@@ -83,6 +83,7 @@ class Site(Node):
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.reporter = reporter.Reporter(self, self.cursors, repeats, self.agent_tokens, self.get_status)
+        self.cache.may_be_last_copy = self._may_lack_replicas
         self._outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
         self.discarder = discards.Discarder(self, self.outbox, self.egress, self.reporter, self._outbox_listing)
         self.unchecked_publications = UncheckedPublications(self, self.outbox, self.discarder)
@@ -290,6 +291,9 @@ class Site(Node):
     ) -> status.HubStatus | status.SiteStatus:
         return await self.links.get_link(request.hub).channel.call(request) if request.hub else self.get_status()
 
+    def _may_lack_replicas(self, segment_id: str) -> bool:
+        return self.lost_segments.may_lack_replicas(segment_id) or self.reporter.abandoned.is_abandoned(segment_id)
+
     def _needs_download(self, add: Add) -> bool:
         tasks = self.options.prefetch_tasks
         return add.site != self.name and (tasks is None or add.task in tasks)
@@ -311,6 +315,8 @@ class Site(Node):
             download_bytes_per_second=min(filter(None, rates), default=None),
             oldest_queued_time=min((entry.time for entry in self.outbox.entries.values()), default=None),
             prefetch_backlog_count=len(self.prefetcher.queue),
+            abandoned_count=len(self.reporter.abandoned.adds),
+            abandoned_ids=[add.id for add in self.reporter.abandoned.adds[: status.MAX_NAMED_LOST_COUNT]],
             mirror_error=self.reporter.get_mirror_error(),
             storage_faults=self.durable_files.list_faults("data/segments") + self.cache.files.list_faults("data/cache"),
             downloaded_bytes=self.fetcher.downloaded_bytes,

@@ -16,7 +16,7 @@ from replayhub.transport.messages.base import (
     Timestamp,
     Upload,
 )
-from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus
+from replayhub.transport.messages.status import MAX_AGENT_COUNT, SegmentFilter, SiteStatus
 from replayhub.transport.messages.sync import DiskVersion, HubState
 
 UNAVAILABLE_IDS_PER_SECOND = 2000.0  # Limits how often a site fetches a long list, and how often a hub reads it.
@@ -156,6 +156,7 @@ class SiteReport(msgspec.Struct):
     void_cursors: PortableSets = {}  # Set by the hub: the `committed_cursors` of a void report, which may be forged.
     void_generation: Count = 0  # Set by the hub: the disk generation of a void report.
     abandoned_hub_names: Names = []  # The removals that `abandoned_adds` accounts for.
+    abandoned_bounds: SegmentFilter | None = None  # If `abandoned_adds` is truncated, it matches the omitted adds.
 
     @property
     def version(self) -> tuple[int, int]:

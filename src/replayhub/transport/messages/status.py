@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from replayhub.catalog.records import Add
-from replayhub.names import Name
+from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import Names, Request, Timestamp
 
 MAX_REPORT_AGE_SECONDS = 300.0
@@ -89,6 +89,8 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     download_bytes_per_second: float | None = None  # While downloading. None until that has been measured.
     mirror_error: str | None = None  # Why a reachable hub lacks the site's latest cursors.
     storage_faults: Annotated[list[str], msgspec.Meta(max_length=16)] = []  # Sentences on failing file operations.
+    abandoned_count: int = 0  # Listed here and by no reachable hub, after an unchecked removal. A lower bound.
+    abandoned_ids: Annotated[list[SegmentId], msgspec.Meta(max_length=MAX_NAMED_LOST_COUNT)] = []
 
     def limit_reasons(self) -> "SiteStatus":
         """Return a copy in which the agents with rejections have equal shares of MAX_REPORTED_REASON_BYTES."""
@@ -189,6 +191,13 @@ class SegmentFilter(msgspec.Struct, frozen=True, omit_defaults=True):
     def may_match(self, add: Add) -> bool:
         """Like `matches`, but also True if it is uncertain whether the time of `add` is in the range."""
         return self.matches(add) or msgspec.structs.replace(self, is_time_uncertain=True).matches(add)
+
+    def overlaps(self, other: "SegmentFilter") -> bool:
+        """Return whether a segment can match both filters."""
+        name_pairs = (self.tasks, other.tasks), (self.sites, other.sites), (self.agents, other.agents)
+        time_pairs = (self.since, other.until), (other.since, self.until)
+        has_names = all(first is None or second is None or set(first) & set(second) for first, second in name_pairs)
+        return has_names and all(since is None or until is None or since < until for since, until in time_pairs)
 
     def _matches_time(self, add: Add) -> bool:
         """A prune deletes the matches, so every time at which the segment may have been saved must be in the range."""
