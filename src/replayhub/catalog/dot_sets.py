@@ -1,5 +1,6 @@
 """Compressed sets of add dots, from which agents' cursors are built."""
 
+import functools
 import itertools
 import zlib
 from collections.abc import Iterable, Mapping, Sequence
@@ -156,17 +157,30 @@ def _decode_portable(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
         raise InvalidCheckpointError("The cursor is damaged: it is truncated.")
     is_covered = True
 
+    @functools.cache
+    def find_replacements() -> dict[int, dict[int, int]]:
+        """Return the positions of the imported adds, by the stream and the sequence that each replaces."""
+        replacements: dict[int, dict[int, int]] = {}
+        for (stream, sequence), position in catalog.find_replacements().items():
+            replacements.setdefault(stream, {})[sequence] = position
+        return replacements
+
     def decode_runs(run_lengths: _RunLengths) -> BitMap64:
         nonlocal is_covered
         positions = BitMap64()
         for stream, lengths in zip(portable.streams, run_lengths, strict=False):
             head = catalog.vector.heads.get(stream, 0) if get_kind(stream) == Kind.ADD else 0
-            boundaries = itertools.accumulate(lengths)
+            boundaries, unknown_sequences = itertools.accumulate(lengths), BitMap64()
             for last_absent, last_present in zip(boundaries, boundaries, strict=False):
                 is_covered &= last_present <= head
                 if last_absent < head:
                     run = catalog.get_positions(stream, last_absent + 1, min(last_present, head))
                     positions.add_range(run.start, run.stop)
+                if last_present > max(last_absent, head) and stream in find_replacements():
+                    unknown_sequences.add_range(max(last_absent, head) + 1, last_present + 1)
+            if unknown_sequences:
+                # P3: both adds have the same segment, task and site, so this adds no segment that the set lacked.
+                positions.update(item for key, item in find_replacements()[stream].items() if key in unknown_sequences)
         return positions
 
     by_task = {

@@ -49,6 +49,8 @@ class CatalogView:
         database.protect_table("streams")
         self.database = database
         self.changed = Signal()
+        # Returns the position of each imported add by its `replaced_dot`. Only a site indexes them.
+        self.find_replacements: Callable[[], dict[Dot, int]] = dict
         self.settings = Settings(initial_settings)
         self.vector = VersionVector()  # The records in effect.
         self.pending_heads: Heads = {}  # Streams with records that only this hub is known to store.

@@ -7,10 +7,9 @@ from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from replayhub.catalog.database import Database, DatabaseDamagedError, OutdatedLogError
-from replayhub.catalog.records import Add, Kind, Prune, decode_prune
+from replayhub.catalog.records import Add, Dot, Kind, Prune, decode_prune
 from replayhub.catalog.settings import HubMember, PruneSelectors, Settings, SiteAccess
 from replayhub.catalog.view import CatalogView, Lookup, select_publications
 from replayhub.client.network import NetworkClient
@@ -77,6 +76,19 @@ def _find_possibly_recalled_sites(network_settings: Settings, disk_settings: Set
         for name, access in network_settings.get_all(SiteAccess).items()
         if access.state != "active" or access != disk_settings.get(SiteAccess, name)
     }
+
+
+def _create_upload(add: Add, dot: Dot) -> Upload:
+    return Upload(
+        add.id,
+        add.size,
+        add.agent,
+        add.site,
+        save_time=add.time,
+        earliest_save_time=add.earliest_time,
+        replaced_stream=dot.stream,
+        replaced_sequence=dot.sequence,
+    )
 
 
 def _may_match(selectors: PruneSelectors, add: Add) -> bool:
@@ -155,7 +167,8 @@ class _Importer:
                 result.errors[segment_id] = (
                     "No hub lists it, and the disk's catalog, which may prune it, is unreadable."
                 )
-            elif add := next(iter(select_publications(disk.adds.get(segment_id, {})).values()), None):
+            elif self.catalog and (adds := select_publications(disk.adds.get(segment_id, {}))):
+                position, add = next(iter(adds.items()))
                 if add.agent == REPAIR_AGENT:  # R4: hubs refuse it, because no recall by publisher would select it.
                     result.errors[segment_id] = (
                         "No hub lists it, and the disk's catalog does not name its publisher. Publish the file "
@@ -169,8 +182,7 @@ class _Importer:
                 elif error := self._describe_recalls(disk.adds[segment_id].values(), excluded_sites):
                     result.errors[segment_id] = error
                 else:
-                    upload = Upload(segment_id, add.size, add.agent, add.site)
-                    self._upload_file(replace(upload, save_time=add.time, earliest_save_time=add.earliest_time))
+                    self._upload_file(_create_upload(add, self.catalog.get_dot(position)))
             else:  # The disk's catalog may be recovering, restored or behind, so absence from it proves nothing.
                 result.unsaved_count += 1
                 result.errors[segment_id] = (

@@ -39,11 +39,14 @@ class RecordAuthor:
         if self._catalog.get_add(upload.id) is None:
             digest, time = bytes.fromhex(upload.id), self._clock.get_save_time(self._catalog.settings)
             earliest_time = self._clock.get_earliest_save_time(self._catalog.settings)
-            if upload.save_time is not None:
-                time, earliest_time = upload.save_time, upload.earliest_save_time
             add = Add(
                 digest, header.task, header.size, header.row_count, upload.site, upload.agent, time, earliest_time
             )
+            if upload.save_time is not None:  # An import.
+                dot = None if upload.replaced_stream is None else Dot(upload.replaced_stream, upload.replaced_sequence)
+                add = msgspec.structs.replace(
+                    add, time=upload.save_time, earliest_time=upload.earliest_save_time, replaced_dot=dot
+                )
             await self.publish_records(Kind.ADD, [add])
             self._catalog.check_not_pruned(upload.id)
 

@@ -23,6 +23,7 @@ from replayhub.site.cursor_merge import CursorMerger
 from replayhub.site.cursors import Cursor, CursorStore
 from replayhub.site.delivery import Deliverer
 from replayhub.site.egress import Egress
+from replayhub.site.imported_adds import ImportedAdds
 from replayhub.site.lost_segments import LostSegments
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.needs import AgentNeeds
@@ -67,6 +68,7 @@ class Site(Node):
         super().__init__(environment, options.name, options.initial_hubs)
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
+        self.catalog.find_replacements = ImportedAdds(self.catalog).find_replacements
         self.lost_segments = LostSegments(self)
         self.outbox = Outbox(self, options.outbox_bytes)
         self.agent_tokens = AgentTokens(self, options.agent_token_hash)

@@ -9,6 +9,7 @@ from typing import Annotated, Any, Generic, Literal, TypeVar
 import msgspec
 
 from replayhub import errors
+from replayhub.catalog.records import SequenceNumber, StreamId
 from replayhub.names import UNKNOWN_NAME, Name, SegmentId
 
 R = TypeVar("R")
@@ -87,6 +88,8 @@ class Upload(msgspec.Struct, frozen=True):
     session: Name | None = None  # Of the `Agent` that publishes. A site refuses that of a removed agent.
     save_time: Timestamp | None = None  # Only from an operator: `Add.time` in the catalog of a removed hub.
     earliest_save_time: Timestamp | None = None  # `Add.earliest_time` in that catalog.
+    replaced_stream: StreamId | None = None  # With `save_time`, this and `replaced_sequence` are the dot of that add.
+    replaced_sequence: SequenceNumber = 0
 
     def __post_init__(self) -> None:
         if self.earliest_save_time is not None and (self.save_time is None or self.save_time < self.earliest_save_time):
@@ -94,8 +97,10 @@ class Upload(msgspec.Struct, frozen=True):
 
     def get_path(self) -> str:
         fields = {"agent": self.agent, "site": self.site, "slow_hub": self.slow_hub, "session": self.session}
-        times = {"save_time": self.save_time, "earliest_save_time": self.earliest_save_time}
-        query = urllib.parse.urlencode({name: value for name, value in (fields | times).items() if value is not None})
+        import_names = "save_time", "earliest_save_time", "replaced_stream", "replaced_sequence"
+        if self.save_time is not None:
+            fields |= {name: getattr(self, name) for name in import_names}
+        query = urllib.parse.urlencode({name: value for name, value in fields.items() if value is not None})
         return f"{REPLICAS_PATH if self.is_replica else SEGMENTS_PATH}{self.id}?{query}"
 
 
