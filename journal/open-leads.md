@@ -14,7 +14,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 ## The operator's commands
 
 - After a removal with `--abandon-last-copies`, every run of `prune --older-than` adds a permanent `PruneSelectors` setting.
-- While a site reports 256 abandoned adds, no prune by selectors can succeed, even one that matches none of them.
 - `prune --site S --task A` also advises pruning that site's unlisted uploads of other tasks.
 - `prune` omits the IDs of uncertain time if `--expect-count` differs or hubs are absent. At a hub of an earlier release,
   it may call a segment uncertain that arrived between its two scans.
