@@ -81,7 +81,8 @@ it now keeps the transit space. A segment of up to 2.5% of the cap also waits un
 so that an ordinary backlog stays under the cap.
 
 The cost: a hub can exceed its cap by a segment, or by its peers' unlisted single copies, until the next prune or move. If the
-segments are so large that two copies of each cannot be packed under the caps, that lasts until a later prune.
+segments are so large that two copies of each cannot be packed under the caps, that [lasts until a later prune](bugs/hc2-hub-stays-above-cap.md),
+and [can grow meanwhile](bugs/hc1-overrun-stops-saving.md).
 
 ## Order
 

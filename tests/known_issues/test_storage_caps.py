@@ -8,6 +8,7 @@ import pytest
 from tests.harness.caps import SMALL_CAP, save_at_site
 from tests.harness.scripted_world import ScriptedWorld, run_script
 from tests.simulation.test_cap_prunes import keep_only_links
+from tests.simulation.test_full_network import create_sized_upload, upload_until_saved
 from tests.simulation.world import run_simulation
 
 
@@ -47,3 +48,14 @@ def test_full_network_keeps_saving_after_it_becomes_a_ring():
         await save_at_site(world, world.sites[0], 6)
 
     run_script(run_scenario, hub_count=6, site_count=1, storage_cap=20_000, repair_delay_seconds=5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HC2: six copies of over half a cap need six hubs")
+def test_no_hub_stays_above_its_cap_with_segments_of_over_half_a_cap():
+    async def run_scenario(world):
+        for index in range(3):
+            await upload_until_saved(world, create_sized_upload(world, index, 29_000))
+        await asyncio.sleep(60)
+        assert all(hub.node.replicas.get_bytes_under_cap() >= 0 for hub in world.hubs)
+
+    run_script(run_scenario, hub_count=5, storage_cap=50_000)

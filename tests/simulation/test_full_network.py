@@ -41,11 +41,11 @@ def create_sized_upload(world, index, size):
     return Upload(segment.id, segment.size, "producer")
 
 
-async def upload_until_saved(world, upload):
+async def upload_until_saved(world, upload, hub=None):
     async with asyncio.timeout(30):
         while True:
             with contextlib.suppress(StorageFullError, UnavailableError):
-                return await world.create_channel(world.hubs[0], "site-0").put_segment(
+                return await world.create_channel(hub or world.hubs[0], "site-0").put_segment(
                     upload, world.read_chunks(upload)
                 )
             await asyncio.sleep(0.2)
@@ -313,3 +313,19 @@ def test_backlog_exceeds_a_cap_by_at_most_one_segment_and_only_if_a_prune_can_fo
         assert max(usages) <= max_bytes
 
     run_script(run_scenario, hub_count=hub_count, storage_cap=50_000)
+
+
+def test_hubs_that_stay_above_their_caps_keep_saving_until_a_prune_is_due():
+    async def run_scenario(world):
+        await asyncio.sleep(10)
+        world.hubs[-1].crash()
+        for index, size in enumerate([16_000, 16_000, 35_000], 6):  # These IDs give two hubs the same load.
+            emptiest_hub = min(world.hubs[:3], key=lambda hub: hub.node.replicas.index.get_stored_bytes())
+            await upload_until_saved(world, create_sized_upload(world, index, size), emptiest_hub)
+            await asyncio.sleep(10)
+        assert sum(hub.node.replicas.get_bytes_under_cap() < 0 for hub in world.hubs[:3]) == 2
+        for _ in range(4):
+            await save_at_site(world, world.sites[0], 1)
+        await world.wait_until(lambda: world.oracle.pruned_ids)
+
+    run_script(run_scenario, hub_count=4, storage_cap=50_000)

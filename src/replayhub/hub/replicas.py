@@ -56,9 +56,8 @@ class ReplicaStore:
         # The size expires, because a hub that is not accepting gets no smaller request that would replace it.
         is_recent = get_time() - self._last_request_time < REQUEST_SIZE_LIFETIME_SECONDS
         expected_bytes = min(self._last_requested_bytes, TYPICAL_SEGMENT_BYTES) if is_recent else 1
-        if not self.is_active or self.get_spare_bytes() <= 0:
-            return False
-        return self.get_spare_bytes() >= expected_bytes or self._may_exceed_cap(expected_bytes)
+        # A hub above its cap accepts too while no prune is due, because only further saves lead to one.
+        return self.is_active and (self.get_spare_bytes() >= expected_bytes or self._may_exceed_cap(expected_bytes))
 
     @property
     def is_empty(self) -> bool:
