@@ -12,7 +12,7 @@
 
 ## Still open
 
-The tester's case cuts the links of a network that is nearly full. It now saved all 40 segments in 3 of 4 runs, and 5 in the fourth,
+The tester's case cuts the links of a network that is nearly full. It now saved all 40 segments in 2 of 3 runs, and 5 in the third,
 with the segments below the prune threshold. A holder that loses its link to the other holder makes a further copy, and can evict
 none without direct vouches (R6). Those copies can fill the caps, and no outage may prune below the limit. Ending that needs relayed
 surveys and vouches, which was not attempted. `tests/known_issues/test_storage_caps.py` shows it.
