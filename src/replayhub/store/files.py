@@ -34,7 +34,9 @@ class SegmentFiles:
 
     def get_creation_error(self) -> str | None:
         """Return the error of the last creation of a file, if that failed recently."""
-        failure_time, message = self._creation_failure or (-math.inf, None)
+        if self._creation_failure is None:
+            return None
+        failure_time, message = self._creation_failure
         return message if get_time() - failure_time < CREATION_FAILURE_LIFETIME_SECONDS else None
 
     def list_faults(self, directory_name: str) -> list[str]:
