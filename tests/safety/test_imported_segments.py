@@ -54,6 +54,15 @@ def test_rebuilt_site_delivers_only_the_imported_segment_that_the_cursor_lacks(w
     assert get_sorted_ids(agent.pull()) == [uploads[2].id]
 
 
+def test_checkpoint_covers_an_import_that_followed_the_rebuild(world, abandoned):
+    uploads, checkpoint = abandoned
+    world.rebuild_site()
+    import_segments(world, uploads)
+    agent = world.open_agent()
+    agent.load_state_dict(checkpoint)
+    assert get_sorted_ids(agent.pull()) == [uploads[2].id]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="GO6: a rebuilt site drops the dots that no hub has")
 def test_import_after_the_rebuild_repeats_nothing(world, abandoned):
     uploads, checkpoint = abandoned
