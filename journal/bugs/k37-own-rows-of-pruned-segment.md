@@ -6,6 +6,8 @@
 - **Cause:** `export_transitions` does not know the task, and so not the ID. A mapping of arrays has no ID either.
 - **Fix:** an export records its steps in the buffer, and `publish` adds the ID when it gets one of the exported arrays.
   An import of arrays that are views of a segment hashes that segment.
+- **Slices:** a model tester found that published slices of exported arrays were not followed. `publish` now finds their
+  rows by address, so the rest of the export stays.
 - **Test:** `tests/adapters/test_stable_baselines3_origins.py`.
 - **Cost:** one digest for each exported step, and one more hash of a segment that is imported by its `arrays`; not timed.
   A prune under a cap also removes own rows, as it does from a `ReplayBuffer`.

@@ -172,3 +172,26 @@ def test_rows_imported_from_the_arrays_of_a_segment_are_removed(shared_network, 
     agent.reject(receipt.segment_id, "invalid")
     remove_pruned(buffer, agent)
     assert list_observations(buffer) == [2]
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"), [(slice(1, 3), [1, 4, 5]), (slice(None, None, 2), [2, 4]), (slice(None, 2, -1), [1, 2, 3])]
+)
+def test_only_the_rows_of_a_published_slice_are_removed(world, rows, expected):
+    agent, buffer = world.open_agent(), create_buffer()
+    add_own_steps(buffer, [1, 2, 3, 4, 5])
+    receipt = agent.publish({name: column[rows] for name, column in export_transitions(buffer, 5).items()}, "liver")
+    agent.reject(receipt.segment_id, "invalid")
+    remove_pruned(buffer, agent)
+    assert list_observations(buffer) == expected
+
+
+def test_step_is_removed_with_the_row_of_one_environment(world):
+    agent, buffer = world.open_agent(), ReplayBuffer(10, spaces.Box(0, 9, (1,)), spaces.Discrete(2), "cpu", n_envs=2)
+    for values in np.arange(6).reshape(3, 2, 1):
+        buffer.add(values, values, np.zeros(2), np.zeros(2), np.zeros(2), [{}, {}])
+    arrays = {name: column[4:5] for name, column in export_transitions(buffer, 6).items()}
+    assert arrays["observation"].tolist() == [[3]]
+    agent.reject(agent.publish(arrays, "liver").segment_id, "invalid")
+    remove_pruned(buffer, agent)
+    assert list_observations(buffer) == [0, 1, 4, 5]

@@ -18,7 +18,7 @@ from stable_baselines3.common.buffers import DictReplayBuffer, ReplayBuffer
 
 from replayhub.client.agent import Agent
 from replayhub.client.arguments import validate_count
-from replayhub.client.array_origins import find_source_id, track_publications
+from replayhub.client.array_origins import RowMasks, find_source_id, track_publications
 from replayhub.client.interrupts import run_uninterrupted
 from replayhub.client.segments import Segment
 from replayhub.errors import InvalidRequestError, InvalidSegmentError
@@ -28,7 +28,7 @@ from replayhub.segment.header import NAME_SEPARATOR
 # By index, the segment ID (None if unknown) and the digest of each imported step. `add` removes the
 # steps that it overwrites. A step with another digest was overwritten without `_track_additions`.
 ORIGIN_ATTRIBUTE = "replayhub_step_origins"
-# Likewise for each exported step. It has one set for each export, with the IDs under which that was published.
+# Likewise for each exported step. It has one `_Export` for each export.
 EXPORT_ATTRIBUTE = "replayhub_step_exports"
 # In a buffer that an earlier release saved: by index, copies of the last steps of its last import.
 LEGACY_IMPORT_ATTRIBUTE = "replayhub_imported_steps"
@@ -37,6 +37,7 @@ SCALAR_SPACE = spaces.Box(-np.inf, np.inf, ())
 
 T = TypeVar("T")
 _StepRecords = dict[int, tuple[T, bytes]]
+_Export = tuple[RowMasks, slice]  # The publications of the exported arrays, and the rows of one step in those.
 
 
 def _track_additions(add: Callable[..., None]) -> Callable[..., None]:
@@ -83,11 +84,12 @@ def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: 
     terminated = is_done & (buffer.timeouts[steps].T == 0)
     is_done[:, -1] = True
     columns |= {"terminated": terminated.ravel(), "truncated": (is_done & ~terminated).ravel()}
-    segment_ids, earlier_exports = track_publications(columns.values()), _find_exports(buffer, steps.tolist())
+    columns = {name: np.require(column, requirements=["C", "O"]) for name, column in columns.items()}
+    row_masks, earlier_exports = track_publications(columns.values()), _find_exports(buffer, steps.tolist())
     exports, storages = _get_exports(buffer), _list_storages(buffer)
-    for step in steps.tolist():
-        id_sets, digest = earlier_exports.get(step) or ((), _hash_step(storages, step))
-        exports[step] = (*id_sets, segment_ids), digest
+    for index, step in enumerate(steps.tolist()):
+        step_exports, digest = earlier_exports.get(step) or ((), _hash_step(storages, step))
+        exports[step] = (*step_exports, (row_masks, slice(index, None, len(steps)))), digest
     return nest_columns(columns.items())
 
 
@@ -130,14 +132,18 @@ def remove_pruned(buffer: ReplayBuffer, agent: Agent) -> None:
     """Remove the rows of each imported or exported segment that is pruned, or that `agent` has rejected."""
     _check_supported(buffer)
     segment_ids = {segment_id for segment_id, _ in _get_origins(buffer).values() if segment_id}
-    segment_ids.update(key for id_sets, _ in _get_exports(buffer).values() for id_set in id_sets for key in id_set)
+    segment_ids.update(key for items, _ in _get_exports(buffer).values() for masks, _ in items for key in masks)
     if not (excluded_ids := agent.create_reader().find_excluded(segment_ids, may_be_incomplete=True)):
         return
     steps = (np.arange(buffer.pos - buffer.size(), buffer.pos) % buffer.buffer_size).tolist()  # Oldest first.
     origins, exports = _find_origins(buffer, steps), _find_exports(buffer, steps)
     # Each of these was imported from an excluded segment or published in one, and nothing has overwritten it since.
     removed_steps = {step for step, (segment_id, _) in origins.items() if segment_id in excluded_ids}
-    removed_steps |= {step for step, (id_sets, _) in exports.items() if any(excluded_ids & ids for ids in id_sets)}
+    removed_steps |= {
+        step
+        for step, (items, _) in exports.items()
+        if any(masks[key][rows].any() for masks, rows in items for key in excluded_ids.intersection(masks))
+    }
     kept_steps = [step for step in steps if step not in removed_steps]
     kept_origins = {index: origins[step] for index, step in enumerate(kept_steps) if step in origins}
     kept_exports = {index: exports[step] for index, step in enumerate(kept_steps) if step in exports}
@@ -184,12 +190,12 @@ def _find_origins(buffer: ReplayBuffer, steps: list[int]) -> dict[int, tuple[str
     return _select_unchanged(buffer, _get_origins(buffer), steps)
 
 
-def _get_exports(buffer: ReplayBuffer) -> _StepRecords[tuple[set[str], ...]]:
-    exports: _StepRecords[tuple[set[str], ...]] = vars(buffer).setdefault(EXPORT_ATTRIBUTE, {})
+def _get_exports(buffer: ReplayBuffer) -> _StepRecords[tuple[_Export, ...]]:
+    exports: _StepRecords[tuple[_Export, ...]] = vars(buffer).setdefault(EXPORT_ATTRIBUTE, {})
     return exports
 
 
-def _find_exports(buffer: ReplayBuffer, steps: list[int]) -> _StepRecords[tuple[set[str], ...]]:
+def _find_exports(buffer: ReplayBuffer, steps: list[int]) -> _StepRecords[tuple[_Export, ...]]:
     return _select_unchanged(buffer, _get_exports(buffer), steps)
 
 

@@ -11,22 +11,32 @@ from replayhub.errors import InvalidSegmentError
 from replayhub.segment.encoding import compute_segment_id, flatten_columns
 from replayhub.segment.header import MAX_HEADER_BYTES, decode_header
 
-_publications: dict[int, set[str]] = {}  # By the `id` of a live array.
+RowMasks = dict[str, NDArray[np.bool_]]  # By segment ID, the rows that were published in that segment.
+
+_publications: dict[int, RowMasks] = {}  # By the `id` of a live array.
 
 
-def track_publications(columns: Iterable[NDArray[Any]]) -> set[str]:
-    """Return a set that receives the ID of each segment that this process publishes with any of `columns`."""
-    segment_ids: set[str] = set()
+def track_publications(columns: Iterable[NDArray[Any]]) -> RowMasks:
+    """Return a mapping that receives each publication by this process of any of `columns`, or of a view of one.
+
+    `columns` must have equal lengths, be C-contiguous and own their data.
+    """
+    row_masks: RowMasks = {}
     for column in columns:
-        _publications[id(column)] = segment_ids
+        _publications[id(column)] = row_masks
         weakref.finalize(column, _publications.pop, id(column))
-    return segment_ids
+    return row_masks
 
 
 def record_publication(arrays: Mapping[Any, Any], segment_id: str) -> None:
-    if _publications:
-        for _, column in flatten_columns(arrays):
-            _publications.get(id(column), set()).add(segment_id)
+    if not _publications:
+        return
+    for _, column in flatten_columns(arrays):
+        owner = column.base if isinstance(column.base, np.ndarray) else column
+        if (row_masks := _publications.get(id(owner))) is not None and column.ndim and column.size:
+            offsets = column.ctypes.data - owner.ctypes.data + np.arange(len(column)) * column.strides[0]
+            row_mask = row_masks.setdefault(segment_id, np.zeros(len(owner), bool))
+            row_mask[offsets // (owner.nbytes // len(owner))] = True
 
 
 def find_source_id(columns: Iterable[NDArray[Any]]) -> str | None:
