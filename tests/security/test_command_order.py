@@ -10,11 +10,12 @@ from replayhub.cli import site
 from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import reserve_version
 from replayhub.deployment.joining import invite_site
+from replayhub.deployment.membership import remove_hub
 from replayhub.deployment.reissue import reissue_operator_kit
 from replayhub.errors import UnavailableError
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.access import InviteSite
-from replayhub.transport.messages.admin import ListSettings
+from replayhub.transport.messages.admin import ListSettings, RemoveHub
 from tests.harness import wait_until
 from tests.harness.access import create_channel, is_token_accepted, read_token, run_join
 from tests.harness.commands import run_cli
@@ -193,3 +194,16 @@ def test_hubs_that_missed_a_reissue_do_not_keep_the_cursors_that_it_voided(creat
         hub.kill()
     with pytest.raises(UnavailableError, match="needs all hubs but one"):
         invite_site(client, network.admin_kit, request, "hub-3")
+
+
+def test_dead_removal_goes_to_an_upgraded_hub_that_awaits_the_dead_one(start_network, monkeypatch):
+    network = start_network(3, 0)
+    network.hubs[2].kill()
+    network.hubs[1].restart()
+    wait_until(lambda: network.hubs[1].get_status().unanswered_hubs == ["hub-3"])
+    wait_until(lambda: all(any(link.is_up for link in hub.get_status().links) for hub in network.hubs[:2]))
+    network.hubs[1].wait_until_ready()
+    mock_earlier_release(monkeypatch, lambda name: name == "hub-1")
+    client = NetworkClient.from_admin_kit(network.admin_kit, 30)
+    remove_hub(client, RemoveHub("hub-3", is_dead=True, assume_no_rollback=True), 30, print)
+    wait_until(lambda: not network.hubs[1].get_status().unanswered_hubs)

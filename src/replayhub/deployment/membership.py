@@ -181,13 +181,15 @@ def _send_change(
     client: NetworkClient, request: AddHub | RemoveHub, show_progress: Callable[[str], None] = lambda _message: None
 ) -> None:
     """R12: the hub need not be ready, because a recovering hub may be waiting for this very change."""
-    hub = client.rank_hubs(excluded_name=request.name)[0]
+    hubs = client.rank_hubs(excluded_name=request.name)
+    needs_copy_check = isinstance(request, RemoveHub) and request.is_dead and not request.abandon_last_copies
+    checking_hubs = [hub for hub in hubs if needs_copy_check and hub.state == "ready" and hub.supports_change_versions]
+    hub = (checking_hubs or hubs)[0]
     if not any(link.is_up for link in hub.links) and len(client.fetch_statuses().results) == 1:
         raise UnavailableError(
             f"Only {hub.name} answers, and a change needs two hubs. Nothing was changed. Start another member. "
             "If its host is lost, prepare a copy of its directory with 'replayhub hub refresh'."
         )
-    needs_copy_check = isinstance(request, RemoveHub) and request.is_dead and not request.abandon_last_copies
     if needs_copy_check and not hub.supports_change_versions:
         raise ConflictError(
             f"{hub.name} runs an earlier release, which cannot rule out that {request.name} holds a last copy. "
