@@ -68,7 +68,7 @@ help, since the snapshot contains its marker. Nor can a peer vouch for A: it was
 | A lists nothing (EH6) | r is a prune that A applied and confirmed, and A lists the segment again (P5). |
 | A site's recovery does not skip P (EH4, EH6) | The site was with A and P. It delivers a segment whose prune it had applied (P5), or later hands r's segment over twice as unseen (P3). |
 | A's drain (EH1), and `hub remove --dead P` | r is an add. P has its last copy, and the removal reports that nothing is abandoned (P2). Only the operator can tell the histories apart, and does so with `--assume-no-rollback`. |
-| A site's recovery skips only one hub, added ones included (EH3) | The added hub J started, was the second copy of P's record, and the site saw it. The running hubs cannot know whether P had a gate for J, or ran a release without gates. |
+| A site's recovery skips only one hub, added ones included (EH3) | The added hub J started, was the second copy of P's record, and the site saw it. |
 | A restarted site waits while two hubs are silent | Take the site for A, and those hubs for P. It hands over again what it had handed (P3). It uploads a segment that it had discarded, or that a replaced token published (K15), and no prune can undo a disclosure. |
 
 The converse limits what can be detected. One failed hub must not stop a site, so in history 1 A serves sites (K7), and
@@ -78,7 +78,7 @@ loads, commits and discards after a restart accepts them after a rollback (ES5, 
 ### Removing the assumption
 
 The lemma needs A to pair with P while no third hub sees it. A can promise on its disk not to do so. These options were
-compared by reasoning, and only the last was built.
+compared by reasoning, and only the last was built. It was undone.
 
 | Option | Fault |
 |---|---|
@@ -86,7 +86,7 @@ compared by reasoning, and only the last was built.
 | The exclusion expires, and a peer vouches that A's outage was shorter | It rests on that peer's clock, which a paused machine stops. |
 | A marker in volatile memory shows that the disk was not replaced | It does not survive a reboot or a new container. |
 | An added hub refuses records until two hubs have seen it | A hub of an earlier release would not. |
-| **A excludes only an added hub that has never run** ([FH2](bugs/fh2-unstarted-hub-stalls-recovery.md)) | No saving has depended on that hub. If A is wiped, both are recovering, and neither takes an upload or a prune. |
+| A excludes only an added hub that has never run ([FH2](bugs/fh2-unstarted-hub-stalls-recovery.md)) | If all other hubs are lost, A and that hub can neither save nor remove them ([HA2](bugs/ha2-gate-separates-last-hubs.md)). |
 
 ## Costs
 

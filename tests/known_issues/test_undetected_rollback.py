@@ -61,6 +61,25 @@ def test_rolled_back_hub_does_not_deny_its_vote_for_a_cap_prune(world):
         assert world.call_node(restored_hub, PrepareCapPrune((2, 1)), uninformed_hub.name).accepted_ids == victim_ids
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="FH2: a restarted hub waits for one that never started")
+def test_site_recovers_after_a_hub_restart_beside_an_unstarted_hub(world):
+    world.open_agent()
+    add_hub(world, "added-1")
+    world.advance_time(5)
+    restart_machines(world, world.hubs[:1])
+    world.site.replace_disk()
+    restart_machines(world, [world.site])
+    world.site.node.check_ready()
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="FH2: a hub that missed the addition waits too")
+def test_hub_that_was_down_during_an_addition_lists_beside_the_unstarted_hub(world):
+    world.hubs[2].crash()
+    add_hub(world, "added-1")
+    restart_machines(world, [world.hubs[2]])
+    world.call_node(world.hubs[2], ListSegments())
+
+
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="FH2: hubs that start together await an unstarted hub")
 def test_hubs_that_restart_together_list_beside_an_unstarted_hub(world):
     add_hub(world, "added-1")

@@ -12,7 +12,6 @@ from replayhub.catalog.settings import Credential, HubMember
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
 from replayhub.errors import NotFoundError, ReplayHubError
 from replayhub.hub.disk_states import DiskStates
-from replayhub.hub.first_contacts import FirstContacts
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
 from replayhub.transport.messages.recovery import (
@@ -41,15 +40,8 @@ class _Inquiry:
 
 
 class DiskGossip:
-    def __init__(
-        self,
-        node: Node,
-        states: DiskStates,
-        first_contacts: FirstContacts,
-        check_peer: Callable[[Principal], Awaitable[None]],
-    ) -> None:
-        self.states = states
-        self._first_contacts = first_contacts
+    def __init__(self, node: Node, check_peer: Callable[[Principal], Awaitable[None]]) -> None:
+        self.states = DiskStates(node.database, node.links)
         self._node = node
         self._check_peer = check_peer
         self._inquiries: dict[tuple[str, int], _Inquiry] = {}  # By node name and nonce.
@@ -67,8 +59,14 @@ class DiskGossip:
 
     async def handle_inquiry(self, principal: Principal, request: RelayDiskInquiry) -> dict[str, WitnessedDisk]:
         answers = await self._collect_answers(principal.name, request)
-        unstarted_links = filter(self._first_contacts.has_never_started, self._node.links)
-        return {link.name: WitnessedDisk() for link in unstarted_links} | answers
+        return {link.name: WitnessedDisk() for link in self._node.links if self._has_never_started(link)} | answers
+
+    def _has_never_started(self, link: HubLink) -> bool:
+        """R12: an added hub serves no site before it has synced with every member, which includes this hub."""
+        credential = self._node.catalog.settings.get(Credential, link.name)
+        is_unannounced = credential is not None and credential.authorization is not None and not credential.has_started
+        is_unseen = link.state is None and self.states.get_witnessed(link.name) == WitnessedDisk()
+        return is_unannounced and is_unseen and self._node.is_ready
 
     def _is_joining(self) -> bool:
         """Return whether this is an added hub in its first recovery, which has no earlier states to lose."""

@@ -21,10 +21,9 @@ from replayhub.hub.cache_fill import CacheFiller
 from replayhub.hub.catalog_requests import CatalogRequests
 from replayhub.hub.census import Census
 from replayhub.hub.disk_gossip import DiskGossip
-from replayhub.hub.disk_states import DiskStates, ProgressFilter
+from replayhub.hub.disk_states import ProgressFilter
 from replayhub.hub.download_rate import DownloadRateController
 from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
-from replayhub.hub.first_contacts import FirstContacts
 from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
 from replayhub.hub.pass_monitor import PassMonitor
@@ -93,9 +92,7 @@ class Hub(Node):
         self.author = RecordAuthor(environment, self.catalog, self.clock, self._check_writable)
         tie_breaker = TieBreaker(self.catalog.settings, self.author, self.durable_files, self.links)
         self.auditor.break_tie = tie_breaker.prepare_replacement
-        disk_states = DiskStates(self.database, self.links)
-        self.first_contacts = FirstContacts(self, disk_states)
-        self.sync = HubSync(self, self.get_hub_state, self.first_contacts.admit_hub)
+        self.sync = HubSync(self, self.get_hub_state)
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.replicas)
@@ -115,7 +112,7 @@ class Hub(Node):
         self.reports = SiteReports(self, self.author)
         self.report_copier = ReportCopier(self, self.reports)
         self.readiness = Readiness(self, self.scrubber.adopt_all_files, self.report_copier.restore_reports)
-        self.disk_gossip = DiskGossip(self, disk_states, self.first_contacts, self.sync.check_peer_access)
+        self.disk_gossip = DiskGossip(self, self.sync.check_peer_access)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.retention = retention.Retention(
@@ -199,7 +196,6 @@ class Hub(Node):
             self.links.run_for_each(self.report_copier.follow_peer),
             self.rollback_check.run(progress.consume_change, max_unanswered_count=0),
             self.disk_gossip.run(),
-            self.first_contacts.run(),
             self.readiness.complete_startup(),
             self.scheduler.grant_turns(),
             repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
@@ -264,7 +260,6 @@ class Hub(Node):
             is_ready=self.is_ready,
             is_recovering=self.disk.is_recovering,
             is_unconfirmed=not self.rollback_check.is_confirmed,
-            first_contacts=self.first_contacts.get_report(),
             is_salvaging=self.disk.is_recovering and self.readiness.salvage.is_pending,
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),

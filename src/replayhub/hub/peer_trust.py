@@ -2,7 +2,6 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -27,10 +26,7 @@ def repeats_nonce(link: HubLink, request: Sync) -> bool:
 
 
 class PeerTrust:
-    def __init__(
-        self, own_name: str, links: HubLinks, signer: HubSigner, admit_hub: Callable[[HubLink], Awaitable[None]]
-    ) -> None:
-        self._admit_hub = admit_hub
+    def __init__(self, own_name: str, links: HubLinks, signer: HubSigner) -> None:
         self._own_name = own_name
         self._links = links
         self._signer = signer
@@ -107,9 +103,8 @@ class PeerTrust:
         return {name for link in self._links for name in self._reported_removals.get(link, ())}
 
     async def check_membership(self, hub_name: str) -> None:
-        """Refuse a hub that a peer has removed, or that `admit_hub` refuses.
+        """Refuse a hub that a peer has removed. At a start, wait for the others: the removed one may answer first.
 
-        At a start, wait for the others: the removed one may answer first.
         A report only delays the exchange with `hub_name`. The member list still changes by records alone.
         """
         others = [link for link in self._links if link.name != hub_name]
@@ -120,4 +115,3 @@ class PeerTrust:
         for link in self._links:
             if hub_name in self._reported_removals.get(link, ()):
                 raise UnavailableError(f"Hub {link.name} reports that hub {hub_name} was removed from the network.")
-        await self._admit_hub(self._links.get_link(hub_name))

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from replayhub.catalog.delta import read_delta
 from replayhub.catalog.records import Kind, Run, get_kind
@@ -32,15 +32,12 @@ def _select_adds(request: Sync) -> list[Run]:
 
 
 class HubSync:
-    def __init__(
-        self, node: Node, get_state: Callable[[], HubState], admit_hub: Callable[[HubLink], Awaitable[None]]
-    ) -> None:
+    def __init__(self, node: Node, get_state: Callable[[], HubState]) -> None:
         self.site_heads: dict[str, Heads] = {}
         self._node = node
         self._catalog = node.catalog
         self._get_state = get_state
-        self._admit_hub = admit_hub
-        self._trust = node.follower.peer_checks = PeerTrust(node.name, node.links, node.environment.signer, admit_hub)
+        self._trust = node.follower.peer_checks = PeerTrust(node.name, node.links, node.environment.signer)
         self._last_poll_times: dict[str, float] = {}
         self._backlog_link: HubLink | None = None
         self._backlog_request_time = 0.0
@@ -102,8 +99,6 @@ class HubSync:
             raise InvalidRequestError(f"A sync request with the token of {link.name} must name it as its sender.")
         if request.session:  # A first request must not wait: its sender's own check waits for the response.
             await self._trust.check_membership(link.name)
-        else:
-            await self._admit_hub(link)
         self._trust.check_process(link, request.sender.disk.incarnation)
         link.observe_state(request.sender)
         self._last_poll_times[link.name] = get_time()

@@ -34,7 +34,6 @@ class HubState(msgspec.Struct, frozen=True):
     peer_unavailable_counts: dict[str, tuple[Count, Count]] = {}  # Both counts of each reachable peer, unless 0.
     # R11: a hub that could reveal a rollback of its disk has not answered yet. Earlier releases do not ask all hubs.
     is_unconfirmed: bool = True
-    first_contacts: dict[str, bool] = {}  # By added hub without `has_started`: whether this hub has seen it run.
     is_salvaging: bool = False  # R12: its damaged catalog may hold records that it has yet to offer.
 
 
