@@ -2,6 +2,7 @@
 
 import pytest
 
+from replayhub.errors import UnavailableError
 from tests.harness import create_arrays
 
 
@@ -29,6 +30,20 @@ def test_flush_of_saved_segments_returns_after_an_offline_restart(world):
     world.partition_machines([world.site])
     restart_site(world)
     agent.flush(timeout=10)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HI3: each batch waits for the rollback check")
+def test_dataset_yields_batches_of_its_sample_after_an_offline_restart(world):
+    pytest.importorskip("torch")
+    from replayhub.adapters.torch import ReplayDataset
+
+    world.add_segments(1)
+    batches = iter(ReplayDataset(world.open_agent(timeout=10).create_reader(), batch_size=1, batch_count=2))
+    next(batches)
+    world.partition_machines([world.site])
+    restart_site(world)
+    tasks, _tensors = next(batches)
+    assert tasks == ["liver"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="DC7: only the site and the process had the rejection")

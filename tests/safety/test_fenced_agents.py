@@ -84,3 +84,47 @@ def commit_after_open_at_clone(world, should_commit_at_clone):
 def test_commit_at_a_site_outlasts_an_open_at_its_clone(world):
     commit_after_open_at_clone(world, should_commit_at_clone=False)
     assert not list(world.open_agent().pull())
+
+
+def open_at_rolled_back_site_and_restart(world):
+    """Open `learner` before the rollback check of `world.site`, restart the site, and let it recover."""
+    world.roll_back_site(offline_seconds=20)
+    successor = world.open_agent()
+    world.site.crash()
+    world.site.start()
+    world.advance_time(40)
+    return successor
+
+
+def test_open_before_a_restart_fences_although_the_snapshot_lacks_the_name(world):
+    world.open_agent("other")
+    world.site.take_backup()
+    fenced_agent = world.open_agent()
+    successor = open_at_rolled_back_site_and_restart(world)
+    with pytest.raises(AgentFencedError):
+        fenced_agent.commit()
+    successor.commit()
+
+
+@pytest.mark.parametrize("open_count", [1, 10, MAX_FENCED_SESSION_COUNT + 2])
+@pytest.mark.parametrize("should_reissue", [False, True])
+def test_restores_of_a_backup_with_a_provisional_session_do_not_fence_the_owner(world, open_count, should_reissue):
+    for _ in range(MAX_FENCED_SESSION_COUNT):
+        world.open_agent()
+    world.partition_machines([world.site])
+    world.site.crash()
+    world.site.start()
+    world.run_coroutine(world.wait_until(lambda: world.site.node))
+    world.open_agent()
+    world.site.take_backup()
+    backup = world.site.backup
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    if should_reissue:
+        world.reissue_site_token()
+        world.rebuild_site()
+    for _ in range(open_count):
+        agent = world.open_agent()
+    for _ in range(2):
+        world.rebuild_site(backup)
+        agent.commit()

@@ -216,3 +216,21 @@ def test_successor_inherits_nothing_if_the_site_restarts_before_its_rollback_che
     world.site.start()
     world.advance_time(40)
     assert get_sorted_ids(successor.pull()) == segment_ids
+
+
+@pytest.mark.parametrize("should_restart_agent", [False, True])
+def test_removal_covers_a_checkpoint_from_before_a_reissue_and_rebuild(world, should_restart_agent):
+    [segment_id], agent = world.add_segments(1), world.open_agent()
+    agent.reject(segment_id, "by mistake")
+    checkpoint = agent.state_dict()
+    world.reissue_site_token()
+    world.rebuild_site()
+    if should_restart_agent:
+        (agent := world.open_agent()).load_state_dict(checkpoint)
+    assert not list(agent.pull())
+    world.site.crash()
+    world.site.start()
+    world.advance_time(10)
+    world.call_node(world.site, RemoveAgent("learner"))
+    (successor := world.open_agent()).load_state_dict(checkpoint)
+    assert get_sorted_ids(successor.pull()) == [segment_id]

@@ -9,16 +9,20 @@ from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.catalog.view import CatalogView
 from replayhub.concurrency import gather_all
 from replayhub.errors import InvalidCheckpointError
+from replayhub.node.disk_identity import DiskIdentity
 from replayhub.site.cursors import Cursor, CursorStore, merge_session_ids, shorten_session_id
 from replayhub.site.rejections import merge_rejections
 from replayhub.site.repeats import REPEATED_KEY, RepeatedPublications
 from replayhub.site.report_contents import EMPTY_PORTABLE_SET
-from replayhub.transport.messages.replication import AgentHistory, SiteReport
+from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT, AgentHistory, SiteReport
 from replayhub.transport.messages.status import AgentStatus
 
 
 class CursorMerger:
-    def __init__(self, catalog: CatalogView, cursors: CursorStore, repeats: RepeatedPublications) -> None:
+    def __init__(
+        self, catalog: CatalogView, disk: DiskIdentity, cursors: CursorStore, repeats: RepeatedPublications
+    ) -> None:
+        self._disk = disk
         self._catalog = catalog
         self._cursors = cursors
         self._repeats = repeats
@@ -104,12 +108,16 @@ class CursorMerger:
             return False
         if cursor.owner_id != self._initial_cursors.get(cursor.agent, Cursor(cursor.agent)).owner_id:
             return True  # This process opened it.
-        # An earlier process may have, before its rollback check. If the snapshot had this session instead, a report
-        # that still lists an older one would list it too.
-        history = report.histories.get(cursor.agent, AgentHistory())
+        # An earlier process may have, before its rollback check. If the snapshot had this session instead, the report
+        # lists it, unless a recovery has merged or lost that list since, or later sessions have displaced it.
+        history = report.histories.get(cursor.agent)
+        if history is None or report.recovery_count != self._disk.recovery_count:
+            return False
         reported_ids = {history.owner_id, *history.fenced_ids}
-        is_unreported = cursor.owner_id not in reported_ids and not reported_ids.isdisjoint(cursor.fenced_session_ids)
-        return is_unreported and (session.is_provisional or session.continued_id is not None)
+        is_full = len(history.fenced_ids) == MAX_FENCED_SESSION_COUNT
+        if cursor.owner_id in reported_ids or (is_full and reported_ids.isdisjoint(cursor.fenced_session_ids)):
+            return False
+        return session.is_provisional or session.continued_id is not None
 
     def _is_owner_later(self, cursor: Cursor, report: SiteReport) -> bool:
         return self._has_opened(cursor, report) and not _continues_fenced_session(cursor, report)

@@ -62,6 +62,12 @@ class Cursor:
     revision: int = 0  # Counts the changes of `committed`.
     committer_id: str | None = None  # The short ID of the latest session that changed or loaded `committed`.
     open_count: int = 0  # Counts the sessions of the agent `creation_id`.
+    alias_ids: tuple[str, ...] = ()  # Other values of `creation_id` that this agent has presented, as after a rebuild.
+
+    def with_alias(self, creation_id: str | None) -> "Cursor":
+        if not creation_id or creation_id == self.creation_id:
+            return self
+        return replace(self, alias_ids=merge_session_ids([shorten_session_id(creation_id), *self.alias_ids]))
 
     def with_committed(self, committed: DotSet, session_id: str) -> "Cursor":
         revision = self.revision + (committed != self.committed)
@@ -93,6 +99,7 @@ class _Details(msgspec.Struct, array_like=True):
     revision: int = 0
     committer_id: str | None = None
     open_count: int = 0
+    alias_ids: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         self.fenced_session_ids = tuple(map(shorten_session_id, self.fenced_session_ids))
@@ -181,7 +188,7 @@ class CursorStore:
             row = cursor.agent, cursor.handed.serialize(), msgspec.msgpack.encode(cursor.fenced_session_ids)
             transaction.execute("INSERT OR REPLACE INTO removed_agents VALUES (?, ?, ?)", *row)
             transaction.execute("DELETE FROM cursors WHERE agent = ?", cursor.agent)
-            creation_ids = (cursor.creation_id or "",) if cursor.agent in self.by_agent else ()
+            creation_ids = (cursor.creation_id or "", *cursor.alias_ids) if cursor.agent in self.by_agent else ()
             removed = RemovedIds(merge_session_ids(cursor.fenced_session_ids), creation_ids)
             _add_removed_ids(transaction, cursor.agent, removed)
             transaction.on_commit(lambda: self.by_agent.pop(cursor.agent, None))

@@ -167,6 +167,8 @@ class Sessions:
             committed = DotSet()
         if request.agent not in self._cursors.by_agent:
             cursor = replace(cursor, creation_id=short_id)
+        if request.previous_number:
+            cursor = cursor.with_alias(request.previous_number.creation_id)
         cursor, committed = await self._apply_reserved_keys(cursor, committed)
         if has_own_cursor or request.agent not in self._cursors.by_agent:
             cursor = cursor.with_committed(committed, request.session)
@@ -218,8 +220,9 @@ class Sessions:
         """Remove the entries with reserved keys from `dot_set`, and apply them to the agent of `cursor`."""
         by_task = dict(dot_set.by_task)
         if rejected_key := next((key for key in by_task if key.startswith(REJECTED_KEY_PREFIX)), None):
-            rejected = by_task.pop(rejected_key)
-            if not self._is_predecessor(cursor, rejected_key.removeprefix(REJECTED_KEY_PREFIX)):
+            rejected, creation_id = by_task.pop(rejected_key), rejected_key.removeprefix(REJECTED_KEY_PREFIX)
+            if not self._is_predecessor(cursor, creation_id):
+                cursor = cursor.with_alias(creation_id)
                 cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
         if repeated := by_task.pop(REPEATED_KEY, None):
             await self._repeats.restore_positions(cursor.agent, repeated)

@@ -91,7 +91,7 @@ class Site(Node):
         self.unchecked_publications = UncheckedPublications(self, self.outbox, self.discarder)
         self.recovery = SiteRecovery(
             self,
-            CursorMerger(self.catalog, self.cursors, repeats),
+            CursorMerger(self.catalog, self.disk, self.cursors, repeats),
             self.mirror,
             self.discarder,
             self.agent_tokens,

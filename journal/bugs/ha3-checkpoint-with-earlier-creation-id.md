@@ -1,0 +1,17 @@
+# HA3: a checkpoint from before a rebuild restored a removed agent's rejections
+
+- **Found by** a model tester, on real processes. The fix of [FH4](fh4-successor-checkpoint-loses-rejections.md) caused it.
+- **Symptom:** after a reissue, a rebuild and `agent remove`, a new agent loaded an old checkpoint and got 2 of 3 segments.
+- **Cause:** the rebuild gave the agent another `creation_id`, or none through hubs of an earlier release. The removal
+  recorded only that one.
+- **Fix:** a cursor keeps the other creation IDs that its agent presents, in a reopen or in an accepted checkpoint. The
+  removal records those too.
+- **Test:** `tests/safety/test_reused_agent_names.py::test_removal_covers_a_checkpoint_from_before_a_reissue_and_rebuild`.
+- **Cost:** up to 16 IDs in a cursor's row. Reports have them only after the removal.
+
+## Given up
+
+An ID that no process has presented since the site's last rebuild. To the site, that checkpoint looks like FH4's, whose
+rejections must apply. Ignoring every unknown ID was ES6's first fix, and delivered segments that a live agent had
+rejected. Here the caller loads a checkpoint that has the rejection, which is the lesser fault. See
+`tests/known_issues/test_fenced_agents.py`.
