@@ -7,12 +7,14 @@ from pathlib import Path
 import apsw
 import pytest
 
+from replayhub.catalog.damaged_catalog import read_streams, read_text_value
 from replayhub.catalog.database import DatabaseDamagedError
-from replayhub.catalog.page_checksums import open_connection
+from replayhub.catalog.page_checksums import PAGE_BYTES, open_connection
 from replayhub.catalog.records import Kind
 from replayhub.catalog.settings import SchemaPolicy
 from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.errors import SegmentPrunedError, UnavailableError
+from replayhub.transport.messages.admin import PruneSegments
 from tests.harness.altered_records import alter_record, count_unresolved_records
 
 
@@ -43,3 +45,39 @@ def test_hubs_that_are_split_evenly_on_a_setting_converge(world):
     world.publish_setting(world.hubs[0], SchemaPolicy(name="disputed", is_required=False))
     world.run_coroutine(alter_record(world, world.hubs[1], Kind.SETTING, b"disputed", is_required=True))
     assert world.run_coroutine(count_unresolved_records(world)) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HD5: a full hub reads only the first batch of prunes")
+def test_full_hub_serves_a_segment_after_a_large_unrelated_prune(world, monkeypatch):
+    [segment_id] = world.add_segments(1)
+    world.advance_time(10)
+    hub = world.list_holders(segment_id)[0]
+    peer = next(other for other in world.hubs if other is not hub)
+
+    async def read_segment():
+        async with world.site.node.links.get_link(hub.name).channel.get_segment(segment_id) as download:
+            return b"".join([bytes(chunk) async for chunk in download.chunks])
+
+    async def raise_full_error(_function):
+        raise apsw.FullError("The simulated disk is full.")
+
+    monkeypatch.setattr(hub.node.database.runner, "_run_blocking", raise_full_error)
+    for start in (0, 200):
+        world.run_coroutine(world.prune_segments(peer, [f"{index:064x}" for index in range(start, start + 200)]))
+    world.advance_time(40)
+    assert world.run_coroutine(read_segment(), world.site)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HD6: streams are verified only through node_state")
+def test_streams_are_salvaged_without_node_state(start_network):
+    hub = start_network(2, 0).hubs[0]
+    hub.channel.call(PruneSegments(["ab" * 32], "recall"))
+    [(page_number,)] = hub.execute_sql("SELECT rootpage FROM sqlite_schema WHERE name = 'node_state'")
+    path = hub.data_path / "catalog.db"
+    owner = read_text_value(path, "owner")
+    if not read_streams(path, owner, None).streams:
+        pytest.fail("The intact catalog has no streams.")
+    with path.open("r+b") as file:
+        file.seek((page_number - 1) * PAGE_BYTES)
+        file.write(bytes(512))
+    assert read_streams(path, owner, None).streams

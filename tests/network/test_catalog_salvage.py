@@ -5,27 +5,34 @@ import sqlite3
 
 import pytest
 
-from replayhub.catalog.page_checksums import PAGE_BYTES
+from replayhub.catalog.page_checksums import FRAME_BYTES, PAGE_BYTES, WAL_HEADER_BYTES
 from replayhub.client.health import collect_status
 from replayhub.client.network import NetworkClient
 from replayhub.deployment.damaged_database import DamagedDatabase
 from replayhub.errors import UnavailableError
 from replayhub.transport.messages.admin import LookUpSegments, PruneSegments
-from tests.harness import publish_saved, wait_until
+from tests.harness import publish_saved, pull_segments, wait_until
 from tests.network.test_catalog_scrub import damage_database
+from tests.network.test_membership import add_hub
 
 TASKS = ["heart", "liver", "lungs", "spine"]
 PRUNED_ID = "ab" * 32
 
 
 @pytest.fixture
-def stopped_network(start_network):
-    """Return two stopped hubs that list one segment of each task in one stream, and those IDs by task."""
+def running_network(start_network):
+    """Return two hubs that list one segment of each task in one stream, and those IDs by task."""
     network = start_network(2, 1)
     agent = network.open_agent("writer")
     ids = {task: publish_saved(agent, task=task)[0] for task in TASKS}
     network.hubs[0].channel.call(PruneSegments([PRUNED_ID], "recall"))
     network.wait_until_settled(list(ids.values()))
+    return network, ids
+
+
+@pytest.fixture
+def stopped_network(running_network):
+    network, ids = running_network
     for node in (*network.sites, *network.hubs):
         node.stop()
     return network, ids
@@ -60,7 +67,7 @@ def check_hubs_wait(network, expected_fault):
     wait_until(lambda: sum("damaged catalog" in problem for problem in list_problems()) == len(network.hubs))
     wait_until(lambda: any(expected_fault in problem for problem in list_problems()))
     for hub in network.hubs:
-        with pytest.raises(UnavailableError, match="is recovering"):
+        with pytest.raises(UnavailableError, match="damaged catalog"):
             hub.list_segment_ids()
 
 
@@ -125,6 +132,97 @@ def test_hubs_without_a_readable_catalog_wait_for_the_operator(stopped_network, 
 
     for hub in network.hubs:
         hub.wait_until_ready()
+
+
+@pytest.mark.parametrize("offset", [16, WAL_HEADER_BYTES + FRAME_BYTES - 100], ids=["header", "first_frame"])
+def test_hubs_salvage_the_commits_after_a_damaged_log_frame(running_network, offset):
+    network, ids = running_network
+    for node in (*network.sites, *network.hubs):
+        node.kill()
+    for hub in network.hubs:
+        damage_database(hub.data_path / "catalog.db-wal", offset)
+    start_hubs(network)
+
+    check_catalogs(network, ids.values())
+
+
+def test_hubs_without_their_logs_wait_for_the_operator(running_network):
+    network, _ = running_network
+    for node in (*network.sites, *network.hubs):
+        node.kill()
+    for hub in network.hubs:
+        (hub.data_path / "catalog.db-wal").unlink()
+    start_hubs(network)
+
+    check_hubs_wait(network, "cannot tell what its damaged catalog held")
+
+
+def test_damaged_hub_and_added_hub_recover(running_network):
+    network, ids = running_network
+    network.run_admin_cli("hub", "add", "hub-3", "--address", network.allocate_address())
+    network.register_node(network.directory / "hub-3" / "hub.toml")
+    network.hubs[0].damage_database()
+    network.hubs[0].start()
+    network.hubs[2].start()
+
+    check_catalogs(network, ids.values())
+
+
+def test_damaged_hub_waits_for_the_operator_if_an_added_hub_was_wiped(running_network):
+    network, _ = running_network
+    added_hub = add_hub(network, "hub-3")
+    network.wait_until_verified()
+    added_hub.wipe_data()
+    network.hubs[0].damage_database()
+    network.hubs[0].start()
+    added_hub.start("--rebuild")
+
+    wait_until(lambda: "cannot tell what its damaged catalog held" in network.hubs[0].log_path.read_text())
+    wait_until(lambda: "needs the records in the damaged catalogs" in added_hub.log_path.read_text())
+    with pytest.raises(UnavailableError, match="is recovering"):
+        network.hubs[0].list_segment_ids()
+
+
+def test_lagging_hub_waits_for_damaged_catalogs_that_hold_a_prune(start_network):
+    network = start_network(3, 0)
+    *damaged_hubs, lagging_hub = network.hubs
+    lagging_hub.stop()
+    damaged_hubs[0].channel.call(PruneSegments([PRUNED_ID], "recall"))
+    for hub in damaged_hubs:
+        hub.stop()
+    for hub in damaged_hubs:
+        damage_record(hub, b"\xa6recall")
+    start_hubs(network)
+
+    check_hubs_wait(network, "only in the damaged catalogs of hub-1, hub-2")
+
+    for hub in damaged_hubs:
+        accept_loss(hub)
+    for hub in network.hubs:
+        hub.wait_until_ready()
+
+
+def test_checkpoint_covers_the_adds_that_follow_an_accepted_loss(running_network):
+    network, ids = running_network
+    with network.open_agent("learner") as learner:
+        pull_segments(learner, len(ids))
+        checkpoint = learner.state_dict()
+    network.sites[0].wipe_data()
+    for hub in network.hubs:
+        hub.stop()
+    for hub in network.hubs:
+        damage_record(hub, b"\xa5liver")
+    start_hubs(network)
+    check_hubs_wait(network, "No hub has supplied")
+    for hub in network.hubs:
+        accept_loss(hub)
+    check_catalogs(network, [ids[task] for task in TASKS if task != "liver"])
+    network.sites[0].restart("--rebuild")
+
+    learner = network.open_agent("learner")
+    learner.load_state_dict(checkpoint)
+
+    assert not list(learner.pull(timeout=2))
 
 
 def test_full_disk_and_further_damage_keep_a_catalog_that_is_still_needed(tmp_path):

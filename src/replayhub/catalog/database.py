@@ -31,6 +31,7 @@ PAGE_CACHE_KIB = 16_384
 ID_IN_LIST = "id IN (SELECT unhex(value) FROM json_each(?))"  # Its parameter is `encode_list(segment_ids)`.
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS node_state (key TEXT PRIMARY KEY, value NOT NULL) WITHOUT ROWID"
+_COMMIT_COUNT_QUERY = "SELECT value FROM node_state WHERE key = 'commit_count'"
 _DAMAGE_ERRORS = (apsw.CorruptError, apsw.NotADBError)
 
 
@@ -40,6 +41,10 @@ class DatabaseDamagedError(Exception):
 
 class OutdatedLogError(DatabaseDamagedError):
     """The write-ahead log precedes a checkpoint that the database file contains."""
+
+
+class MissingCommitsError(Exception):
+    """The database is consistent, but SQLite has dropped the end of its write-ahead log. No file was changed."""
 
 
 @contextlib.contextmanager
@@ -103,10 +108,12 @@ class Database(Reader):
         run_blocking: BlockingRunner,
         record_commit: Callable[[int], None] = lambda _commit_count: None,
         release_reserve: Callable[[], None] = lambda: None,
+        min_commit_count: int = 0,
     ) -> None:
         """Open or create the database.
 
         `record_commit` receives the commit count after each commit. `release_reserve` is called when the disk is full.
+        A database with fewer commits than `min_commit_count` raises MissingCommitsError.
         """
         self.runner = TimedRunner(run_blocking)
         self._record_commit = record_commit
@@ -122,11 +129,11 @@ class Database(Reader):
             self._file_epoch = read_file_epoch(path)
             self._writer = on_failure.enter_context(contextlib.closing(open_connection(path)))
             self._writer.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
-            self.commit_count = self._initialize_writer(path)
+            self.commit_count = self._initialize_writer(path, min_commit_count)
             super().__init__(open_connection(path, apsw.SQLITE_OPEN_READONLY), self._stop_as_damaged)
             on_failure.pop_all()
 
-    def _initialize_writer(self, path: Path) -> int:
+    def _initialize_writer(self, path: Path, min_commit_count: int) -> int:
         version = self._writer.pragma("user_version")
         if version > FORMAT_VERSION:
             raise ConfigurationError(
@@ -134,6 +141,10 @@ class Database(Reader):
                 "Upgrade replayhub."
             )
         self._check_files_match()
+        # Before the first write, which overwrites the frames that SQLite has dropped.
+        commit_count = (version and self._writer.execute(_COMMIT_COUNT_QUERY).get) or 0
+        if commit_count < min_commit_count:
+            raise MissingCommitsError(f"{path} has only {commit_count} of its {min_commit_count} commits")
         self._writer.pragma("journal_mode", "wal")
         self._writer.pragma("synchronous", "full")
         self._writer.pragma("temp_store", "memory")
@@ -144,7 +155,7 @@ class Database(Reader):
             self.create_tables(f"{_SCHEMA}; PRAGMA user_version = {INITIAL_FORMAT_VERSION}")
         enable_table_checksums(self._writer)
         self.protect_table("node_state", "typeof({row}.value) != 'integer'")  # Not the checksums or the commit count.
-        return self._writer.execute("SELECT value FROM node_state WHERE key = 'commit_count'").get or 0
+        return commit_count
 
     def _check_files_match(self) -> None:
         epoch = self._writer.pragma("application_id")

@@ -51,7 +51,7 @@ class Add(msgspec.Struct, frozen=True, array_like=True, gc=False):
     agent: str
     time: float
     earliest_time: float | None = None  # If the clocks disagreed: the save was between this and `time`.
-    replaced_dot: Dot | None = None  # After an import: the add of this segment in the catalog of the removed hub.
+    replaced_dot: Dot | None = None  # After an import or a salvage: this segment's add in the catalog that was lost.
 
     @property
     def id(self) -> str:

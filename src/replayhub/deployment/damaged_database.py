@@ -5,11 +5,13 @@ database's last commit count, if known. The operator renames it to `damaged.acce
 """
 
 import contextlib
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 
 from replayhub.catalog import damaged_catalog
 from replayhub.catalog.damaged_catalog import DamagedStream, DamagedStreams
+from replayhub.catalog.damaged_log import recompute_log_checksums
 from replayhub.catalog.rows import Bodies
 from replayhub.store.disk import sync_path, translate_os_errors
 
@@ -45,6 +47,28 @@ class DamagedDatabase:
 
     def quarantine_files(self, database_path: Path, commit_count: int, *, is_hub: bool) -> Path:
         """Rename the damaged database at `database_path`, and return its new path."""
+        target_path = self._prepare_target(commit_count, is_hub=is_hub)
+        for suffix in _DATABASE_SUFFIXES:
+            with contextlib.suppress(FileNotFoundError):
+                Path(f"{database_path}{suffix}").replace(f"{target_path}{suffix}")
+        return target_path
+
+    def copy_for_salvage(self, database_path: Path, commit_count: int) -> None:
+        """Copy a hub's closed database, with the commits that SQLite drops from its write-ahead log."""
+        target_path = self._prepare_target(commit_count, is_hub=True)
+        try:
+            log = recompute_log_checksums(Path(f"{database_path}-wal").read_bytes())
+            for path in (target_path, log_path := Path(f"{target_path}-wal")):
+                path.touch(mode=0o600)  # It holds a key.
+            log_path.write_bytes(log)
+            shutil.copyfile(database_path, target_path)
+            for path in (log_path, target_path, self._directory):
+                sync_path(path)
+        except OSError:  # The log is deleted or the disk is full. `damaged.pending` still requires intact peers.
+            _delete_database(target_path)
+
+    def _prepare_target(self, commit_count: int, *, is_hub: bool) -> Path:
+        """Mark a hub's salvage as pending, and return the path for the damaged database."""
         was_pending = self.is_pending()
         if not was_pending:
             _delete_database(self.path)  # An earlier recovery has accounted for it.
@@ -55,11 +79,7 @@ class DamagedDatabase:
                 with contextlib.suppress(OSError):
                     self._pending_path.write_text(f"{commit_count}\n")
             sync_path(self._directory)
-        target_path = self._later_path if self.path.exists() else self.path  # The earlier one has the hub's history.
-        for suffix in _DATABASE_SUFFIXES:
-            with contextlib.suppress(FileNotFoundError):
-                Path(f"{database_path}{suffix}").replace(f"{target_path}{suffix}")
-        return target_path
+        return self._later_path if self.path.exists() else self.path  # The earlier one has the hub's history.
 
     @translate_os_errors()
     def clear_pending(self) -> None:

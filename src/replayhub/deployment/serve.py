@@ -22,7 +22,8 @@ import apsw
 import uvloop
 from pyreqwest.client import Client
 
-from replayhub.catalog.database import Database, DatabaseDamagedError
+from replayhub.catalog.damaged_catalog import read_text_value
+from replayhub.catalog.database import Database, DatabaseDamagedError, MissingCommitsError
 from replayhub.catalog.settings import HubMember, Settings
 from replayhub.concurrency import repeat_forever, run_in_thread
 from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
@@ -262,6 +263,20 @@ class _NodeProcess:
         self._data.reserve.release_space()
         self._damaged_database.release_space()
 
+    def _open_database(self) -> Database:
+        """A hub whose write-ahead log has lost commits keeps the earlier ones, and salvages the rest from a copy."""
+        path, marker = self._data.database_path, self._data.marker
+        open_database = functools.partial(Database, path, run_in_thread, marker.record_commit, self._release_space)
+        expected_count = (self._ownership.is_hub and path.stat().st_size and marker.read_verified_commit_count()) or 0
+        try:
+            return open_database(min_commit_count=expected_count)
+        except MissingCommitsError as error:
+            logger.error("The catalog or its write-ahead log is damaged or outdated: %s.", error)
+        if read_text_value(path, "owner") in {None, self._ownership.owner}:  # The caller refuses any other database.
+            self._damaged_database.copy_for_salvage(path, expected_count)
+            marker.mark_stale()  # A restart before the first commit must not copy the overwritten log.
+        return open_database()
+
     @contextlib.contextmanager
     def _open_environment(self) -> Iterator[Environment]:
         data = self._data
@@ -272,8 +287,7 @@ class _NodeProcess:
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         migrate_catalog(data.database_path)
-        database = Database(data.database_path, run_in_thread, data.marker.record_commit, self._release_space)
-        with contextlib.closing(database):
+        with contextlib.closing(self._open_database()) as database:
             self._ownership.check_database(database)
             restore_quarantined_files(durable_volume, None if self._ownership.is_hub else read_unsaved_sizes(database))
             yield Environment(

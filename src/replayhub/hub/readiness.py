@@ -3,7 +3,8 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from replayhub.hub.salvage import CatalogSalvage
+from replayhub.catalog.settings import Credential
+from replayhub.hub.salvage import REMEDY, CatalogSalvage
 from replayhub.node.base import Node
 
 STARTUP_TIMEOUT_SECONDS = 2.0
@@ -21,6 +22,7 @@ class Readiness:
         self._reconcile_files = reconcile_files
         self._restore_reports = restore_reports
         self._exchange_counts: dict[str, int] = {}
+        self._has_caught_up = False  # R2: with all peers but one, while they had all their records.
 
     def get_not_ready_reason(self) -> str | None:
         if self._node.disk.is_recovering and self.salvage.fault:
@@ -34,9 +36,36 @@ class Readiness:
             return "is leaving the network"
         if not self.has_started:
             return "is starting, and has not yet synced with another hub"
+        if fault := self.get_startup_fault():
+            return f"is starting. {fault.removesuffix('.')}"
         if self._node.catalog.has_damaged_settings:
             return "is repairing damaged settings"
         return None
+
+    def get_startup_fault(self) -> str | None:
+        """R11: a record that this hub missed while it was down may now be only in a peer's damaged catalog."""
+        if self._has_caught_up:
+            return None
+        syncs = {link.name: sync for link in self._links if (sync := link.completed_sync)}
+        names = ", ".join(name for name, sync in syncs.items() if sync.is_hub_salvaging)
+        if names and sum(sync.may_hub_have_lost_records for sync in syncs.values()) > 1:
+            return f"It may lack records that are only in the damaged catalogs of {names}. {REMEDY}"
+        return None
+
+    def is_joining(self) -> bool:
+        """Return whether this hub recovers only because it was added, and so has lost no record that it stored."""
+        disk, check = self._node.disk, self._node.rollback_check
+        if not disk.is_recovering or disk.recovery_count or disk.has_replaced_disk() or self.salvage.is_pending:
+            return False
+        credential = self._node.catalog.settings.get(Credential, self._node.name)
+        if credential is None or credential.authorization is None:
+            return False
+        # A wiped hub learns of its earlier disk only from a peer that still has its catalog. A salvaging peer is not
+        # awaited, because a full disk keeps it from answering.
+        states, unanswered_names = [link.state for link in self._links], check.list_unanswered_hubs()
+        return any(state and not state.is_recovering for state in states) and all(
+            state and (state.is_salvaging or state.name not in unanswered_names) for state in states
+        )
 
     def list_awaited_hubs(self) -> list[str]:
         return [link.name for link in self._links if not link.get_sync_after(self._exchange_counts.get(link.name, 0))]
@@ -50,6 +79,10 @@ class Readiness:
         await links.changed.wait_until(lambda: self._node.rollback_check.is_complete)
         self.has_started = True
         links.changed.notify()
+        await links.changed.wait_until(
+            lambda: sum(not link.completed_sync or link.completed_sync.may_hub_have_lost_records for link in links) <= 1
+        )
+        self._has_caught_up = True
 
     async def complete_recovery(self) -> None:
         """Wait until this hub needs to recover, and recover."""

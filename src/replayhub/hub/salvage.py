@@ -7,7 +7,7 @@ import logging
 import msgspec
 
 from replayhub.catalog.damaged_catalog import DamagedStream
-from replayhub.catalog.records import ORIGIN_BITS, Kind, Run, create_stream_id, get_kind
+from replayhub.catalog.records import ORIGIN_BITS, Dot, Kind, Run, create_stream_id, decode_add, get_kind
 from replayhub.catalog.rows import Bodies
 from replayhub.catalog.vectors import count_missing, covers
 from replayhub.node.base import Node
@@ -28,7 +28,9 @@ class CatalogSalvage:
         self.is_pending = bool(self._files and self._files.is_pending())
         self._has_republished = False
         if self._files:
-            self._files.is_redundant = lambda: all(link.state and not link.state.is_recovering for link in node.links)
+            self._files.is_redundant = lambda: all(
+                link.state and not link.state.may_have_lost_records for link in node.links
+            )
 
     async def clear_pending(self) -> None:
         """Call it once the hub is not recovering."""
@@ -41,7 +43,7 @@ class CatalogSalvage:
         syncs = {link.name: link.completed_sync for link in self._node.links}
         previous_fault = self.fault
         if self._files and self.is_pending:
-            are_peers_intact = all(sync and not sync.is_hub_recovering for sync in syncs.values())
+            are_peers_intact = all(sync and not sync.may_hub_have_lost_records for sync in syncs.values())
             is_complete = await self._salvage_records(self._files, are_peers_intact=are_peers_intact)
         else:  # This hub has lost its disk, so it relies on every other catalog.
             names = ", ".join(name for name, sync in syncs.items() if sync and sync.is_hub_salvaging)
@@ -106,5 +108,12 @@ class CatalogSalvage:
             head = self._catalog.vector.heads.get(stream.id, 0)
             for first_sequence in range(head + 1, stream.stored_head + 1, BATCH_SIZES[kind]):
                 bodies = await self._read_batch(files, stream, first_sequence, stream.stored_head)
-                if records := [msgspec.Raw(body) for body in bodies.values() if body]:
+                if records := [_copy_record(Dot(stream.id, key), body) for key, body in bodies.items() if body]:
                     await self._catalog.append_records(new_stream, records)
+
+
+def _copy_record(dot: Dot, body: bytes) -> msgspec.Struct | msgspec.Raw:
+    """P3: cursors name an add by its `dot`, so its copy records that dot."""
+    if get_kind(dot.stream) == Kind.ADD:
+        return msgspec.structs.replace(decode_add(body), replaced_dot=dot)
+    return msgspec.Raw(body)

@@ -123,7 +123,7 @@ class CatalogFollower:
                     response.pending_heads,
                     response.hub.is_ready,
                     response.hub.is_unconfirmed,
-                    response.hub.is_recovering,
+                    response.hub.may_have_lost_records,
                     response.hub.is_salvaging,
                 )
         if response.summary:

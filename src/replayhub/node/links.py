@@ -28,7 +28,7 @@ class CompletedSync(NamedTuple):
     pending_heads: Heads
     is_hub_ready: bool
     is_hub_unconfirmed: bool
-    is_hub_recovering: bool
+    may_hub_have_lost_records: bool
     is_hub_salvaging: bool
 
 

@@ -55,11 +55,17 @@ class Marker:
         content = self._path.read_bytes() if self._path.exists() else b""
         if len(content) == _VERSION_1.size:
             return self._is_version_1_stale(content, commit_count)
+        verified_count = self.read_verified_commit_count()
+        return verified_count is None or verified_count > commit_count
+
+    def read_verified_commit_count(self) -> int | None:
+        """Return the last recorded commit count, or None if `marker` is missing, a copy or of version 1."""
+        content = self._path.read_bytes() if self._path.exists() else b""
         if len(content) < _HEADER.size:
-            return True
+            return None
         _, marked_count = _HEADER.unpack_from(content)
         is_copy = content != self._encode_marker(self._path, marked_count)
-        return is_copy or max(marked_count, self.read_commit_count()) > commit_count
+        return None if is_copy else max(marked_count, self.read_commit_count())
 
     def read_commit_count(self) -> int:
         return int.from_bytes(os.pread(self._identity_descriptor, _NUMBER.size, 0), "little")

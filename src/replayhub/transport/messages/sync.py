@@ -35,6 +35,11 @@ class HubState(msgspec.Struct, frozen=True):
     # R11: a hub that could reveal a rollback of its disk has not answered yet. Earlier releases do not ask all hubs.
     is_unconfirmed: bool = True
     is_salvaging: bool = False  # R12: its damaged catalog may hold records that it has yet to offer.
+    is_joining: bool = False  # It was added, and is in the first recovery of its first disk.
+
+    @property
+    def may_have_lost_records(self) -> bool:
+        return self.is_recovering and not self.is_joining
 
 
 class HubSignature(msgspec.Struct, frozen=True, array_like=True):
