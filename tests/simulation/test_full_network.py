@@ -329,3 +329,21 @@ def test_hubs_that_stay_above_their_caps_keep_saving_until_a_prune_is_due():
         await world.wait_until(lambda: world.oracle.pruned_ids)
 
     run_script(run_scenario, hub_count=4, storage_cap=50_000)
+
+
+@pytest.mark.parametrize(("large_cap", "max_bytes"), [(None, 20_000), (10_000_000, 40_000)])
+def test_small_hubs_do_not_exceed_their_caps_without_a_bound_while_the_large_ones_are_full(
+    hub_options, large_cap, max_bytes
+):
+    async def run_scenario(world):
+        await asyncio.sleep(10)
+        for hub in world.hubs[2:]:
+            hub.disk.is_full = True
+        with contextlib.suppress(TimeoutError):
+            for index in range(8):
+                await upload_until_saved(world, create_sized_upload(world, index, 9_000))
+        stored_sizes = [hub.node.replicas.index.get_stored_bytes() for hub in world.hubs[:2]]
+        assert 18_000 < min(stored_sizes) <= max(stored_sizes) <= max_bytes
+
+    set_caps(hub_options, 20_000, 20_000, large_cap, large_cap)
+    run_script(run_scenario, hub_count=4)

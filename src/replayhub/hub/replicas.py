@@ -88,7 +88,8 @@ class ReplicaStore:
     def _may_exceed_cap(self, size: int) -> bool:
         if self._storage_cap is None or self._is_overrun_reserved or size > self._get_spare_disk_bytes():
             return False
-        return is_overrun_allowed(self._node, self._storage_cap, size, self._last_deletion_time)
+        stored_bytes = self.index.get_stored_bytes()
+        return is_overrun_allowed(self._node, self._storage_cap, stored_bytes, size, self._last_deletion_time)
 
     def can_store_only_above_cap(self, upload: Upload) -> bool:
         """Return whether `upload` may exceed the cap, and would not fit even if all transfers in progress failed."""
