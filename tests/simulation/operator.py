@@ -21,6 +21,7 @@ class SimulatedOperator:
         self.joining_names = set()
         self.drained_names = set()  # Every hub whose drain was requested, whatever the outcome.
         self._dead_removals = []
+        self._running_dead_removals = []
         self._world = world
         self._generator = world.generator
         self._oracle = world.oracle
@@ -91,12 +92,14 @@ class SimulatedOperator:
         is_forced = self._generator.random() < 0.7  # Otherwise hubs refuse while another member is offline.
         request = RemoveHub(hub.name, is_dead=True, abandon_last_copies=is_forced)
         self._dead_removals.append(request)
+        self._running_dead_removals.append(request)
         start_time = self._world.loop.time()
         while refusal := await self._request_change(request):
             # Only a dead hub could end these refusals.
             if match := re.search(r"starting or recovering: (.+?)\. So", refusal):
                 request.abandon_last_copies |= any(
-                    not item.abandon_last_copies and item.name in match[1].split(", ") for item in self._dead_removals
+                    not item.abandon_last_copies and item.name in match[1].split(", ")
+                    for item in self._running_dead_removals
                 )
             sealed = [other.node for other in self._world.hubs if other.node and other.node.follower.is_sealed]
             request.abandon_last_copies |= any(
@@ -112,6 +115,7 @@ class SimulatedOperator:
                 request.abandon_last_copies = True
             await asyncio.sleep(RETRY_SECONDS)
             start_time = self._world.loop.time()
+        self._running_dead_removals.remove(request)
 
     def _check_unanswered_refusal(self, dead_hub, names, request_time):
         """Require that the hubs `names` were unconfirmed. Return whether one of them still awaits `dead_hub`."""
