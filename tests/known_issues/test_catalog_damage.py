@@ -16,6 +16,7 @@ from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.errors import SegmentPrunedError, UnavailableError
 from replayhub.transport.messages.admin import PruneSegments
 from tests.harness.altered_records import alter_record, count_unresolved_records
+from tests.simulation.test_stalled_catalog import fill_catalog_disk
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K19: the migration keeps a well-formed, altered row")
@@ -49,19 +50,7 @@ def test_hubs_that_are_split_evenly_on_a_setting_converge(world):
 
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HD5: a full hub reads only the first batch of prunes")
 def test_full_hub_serves_a_segment_after_a_large_unrelated_prune(world, monkeypatch):
-    [segment_id] = world.add_segments(1)
-    world.advance_time(10)
-    hub = world.list_holders(segment_id)[0]
-    peer = next(other for other in world.hubs if other is not hub)
-
-    async def read_segment():
-        async with world.site.node.links.get_link(hub.name).channel.get_segment(segment_id) as download:
-            return b"".join([bytes(chunk) async for chunk in download.chunks])
-
-    async def raise_full_error(_function):
-        raise apsw.FullError("The simulated disk is full.")
-
-    monkeypatch.setattr(hub.node.database.runner, "_run_blocking", raise_full_error)
+    _, peer, read_segment = fill_catalog_disk(world, monkeypatch)
     for start in (0, 200):
         world.run_coroutine(world.prune_segments(peer, [f"{index:064x}" for index in range(start, start + 200)]))
     world.advance_time(40)

@@ -71,8 +71,8 @@ def test_site_reads_a_segment_whose_holders_both_have_a_full_catalog_disk(world,
     assert [segment.id for segment in agent.pull()] == [live_id]
 
 
-@pytest.mark.parametrize("change", ["prune", "prune_after_a_full_batch", "suspension"])
-def test_hub_sends_no_segment_against_a_record_that_it_cannot_store(world, monkeypatch, change):
+def fill_catalog_disk(world, monkeypatch):
+    """Return a segment's ID, a peer of its full holder, and a coroutine function that reads it from that holder."""
     [segment_id] = world.add_segments(1)
     world.advance_time(10)
     hub = world.list_holders(segment_id)[0]
@@ -86,6 +86,12 @@ def test_hub_sends_no_segment_against_a_record_that_it_cannot_store(world, monke
         raise apsw.FullError("The simulated disk is full.")
 
     monkeypatch.setattr(hub.node.database.runner, "_run_blocking", raise_full_error)
+    return segment_id, peer, read_segment
+
+
+@pytest.mark.parametrize("change", ["prune", "prune_after_a_full_batch", "suspension"])
+def test_hub_sends_no_segment_against_a_record_that_it_cannot_store(world, monkeypatch, change):
+    segment_id, peer, read_segment = fill_catalog_disk(world, monkeypatch)
     world.run_coroutine(world.prune_segments(peer, ["ab" * 32]))
     world.advance_time(40)
     assert world.run_coroutine(read_segment(), world.site)
