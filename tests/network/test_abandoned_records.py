@@ -106,3 +106,12 @@ def test_recall_fails_until_each_site_has_reported_since_the_removal(network):
     assert "since the removal: site-1" in network.run_admin_cli(*preview, expected_exit_code=1).stderr
     network.sites[0].start()
     wait_until(lambda: network.run_admin_cli(*preview, expected_exit_code=None).returncode == 0)
+
+
+def test_periodic_prune_does_not_wait_for_a_site_that_has_yet_to_report(network):
+    network.sites[0].kill()
+    abandon_running_hubs(network)
+    assert (
+        "since the removal" in network.run_admin_cli("prune", "--dry-run", "--site=site-1", expected_exit_code=1).stderr
+    )
+    network.run_admin_cli("prune", "--older-than=30d", "--reason=routine", "--yes")

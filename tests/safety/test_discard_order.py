@@ -368,6 +368,8 @@ def test_refused_discard_on_a_full_disk_survives_a_restart(run_scenario, monkeyp
         scenario.site.disk.is_full = not has_reserve
         with monkeypatch.context() as patch:
             patch.setattr(scenario.site.node.durable_files.volume, "write_metadata", fail_write)
+            if not has_reserve:  # `is_full` fails only a random part of the commits.
+                patch.setattr(scenario.site.node.database, "write", fail_write)
             with pytest.raises(UnavailableError, match="recovering" if has_reserve else "full"):
                 await scenario.discard_segment()
         scenario.site.disk.is_full = False

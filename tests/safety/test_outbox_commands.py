@@ -167,3 +167,21 @@ def test_discard_does_not_examine_every_held_segment_for_each_deletion(world, mo
     monkeypatch.setattr(egress, "is_held", lambda segment_id: checked_ids.append(segment_id) or True)
     assert len(world.call_node(world.site, DiscardOutbox(segment_ids)).discarded_ids) == segment_count
     assert len(checked_ids) < 10 * segment_count
+
+
+@pytest.mark.parametrize("option", ["--since", "--until", "--agent"])
+def test_discard_names_and_holds_a_file_without_a_record(world, run_command, monkeypatch, option):
+    monkeypatch.setattr("replayhub.site.uploader.Uploader._list_hubs", lambda _self: [])
+    world.network.dropped_pairs.clear()
+    agent = world.open_agent()
+    segment_id = agent.publish(create_arrays(), "liver").segment_id
+    world.advance_time(10)
+    boundary = datetime.datetime.fromtimestamp(world.site.node.environment.get_wall_time(), datetime.UTC).isoformat()
+    world.site.take_backup()
+    files, cache, _ = world.site.backup
+    files.metadata.clear()
+    world.rebuild_site((files, cache, b""))
+    agent.publish(create_arrays(), "liver")
+    result = run_command(outbox.command, "discard", option, "learner" if option == "--agent" else boundary, "--yes")
+    assert f"Discard them by ID: {segment_id}" in str(result.exception)
+    assert world.site.node.outbox.is_blocked(segment_id)

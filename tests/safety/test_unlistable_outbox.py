@@ -1,5 +1,8 @@
 """An unlistable directory of the outbox is reported, and delays only what depends on it."""
 
+import errno
+import os
+
 import pytest
 
 from replayhub.errors import UnavailableError
@@ -25,6 +28,30 @@ def test_site_starts_with_an_unlistable_outbox_shard(start_network):
     (repaired_path / segment.id).write_bytes(b"".join(segment.buffers))
     link_path.symlink_to(repaired_path)
     link_path.replace(path)
+    wait_until(lambda: segment.id in network.hubs[0].list_segment_ids())
+    wait_until(lambda: site.get_status().outbox_faults.stall_reason is None)
+
+
+@pytest.mark.parametrize("directory_name", ["publications", "discards"])
+def test_site_process_waits_for_an_unlistable_record_directory(start_network, directory_name):
+    network, segment = start_network(2, 1), create_segment()
+    [site] = network.sites
+    site.kill()
+    segment_path = site.data_path / "segments" / segment.id[:2] / segment.id
+    segment_path.parent.mkdir(exist_ok=True)
+    segment_path.write_bytes(b"".join(segment.buffers))
+    path = site.data_path / "segments" / directory_name
+    path.symlink_to(path)
+    site.start()
+    wait_until(lambda: not site.is_running or site.get_status())
+    assert site.is_running
+    assert (
+        f"{directory_name} cannot be listed: {os.strerror(errno.ELOOP)}" in site.get_status().outbox_faults.stall_reason
+    )
+    assert segment_path.exists()
+    assert segment.id not in network.hubs[0].list_segment_ids()
+
+    path.unlink()
     wait_until(lambda: segment.id in network.hubs[0].list_segment_ids())
     wait_until(lambda: site.get_status().outbox_faults.stall_reason is None)
 

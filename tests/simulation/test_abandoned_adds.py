@@ -2,6 +2,7 @@
 
 import pytest
 
+from replayhub.catalog.settings import HubMember
 from replayhub.transport.messages.admin import AbandonedSegments, ListAbandonedSegments, RemoveHub
 from replayhub.transport.messages.status import GetStatus, SegmentFilter
 
@@ -94,3 +95,14 @@ def test_cached_copy_returns_to_the_hubs(world):
     upload = abandon_segment(world)
     world.advance_time(120)
     assert world.hubs[0].node.catalog.get_add(upload.id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HO3: 0.1.0 records a drain like an unchecked removal.")
+def test_drain_by_the_first_release_needs_no_report(world):
+    world.advance_time(10)
+    world.site.crash()
+    hub = world.hubs[-1]
+    member = HubMember(name=hub.name, url=f"https://{hub.name}", state="leaving")  # 0.1.0 writes no `successors`.
+    world.publish_setting(world.hubs[0], member)
+    world.run_coroutine(world.wait_until(world.hubs[0].node.catalog.settings.list_removed_hub_names))
+    assert list_abandoned(world).unreported_sites == []

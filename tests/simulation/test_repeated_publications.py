@@ -210,3 +210,14 @@ def test_receipt_stays_saved_after_the_discard_of_a_repeat_by_another_agent(worl
     world.network.dropped_pairs.clear()
     world.advance_time(60)
     assert receipt.status == "saved"
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="HO2: only the site's database confirms a repeat.")
+def test_saved_repeat_stays_saved_after_a_restore(world):
+    arrays = create_arrays()
+    world.open_agent("first").publish(arrays, "liver").wait()
+    world.site.take_backup()
+    receipt = world.open_agent("second").publish(arrays, "liver")
+    world.advance_time(10)
+    world.rebuild_site(world.site.backup)
+    receipt.wait()

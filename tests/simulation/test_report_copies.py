@@ -1,6 +1,11 @@
 """A site's last report outlasts the hubs' disks while the site is down."""
 
+import pytest
+
+from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.replication import GetSiteReport
+from replayhub.transport.messages.safety import DiscardOutbox
+from tests.harness import create_arrays
 from tests.harness.blocking_world import MIRROR_SECONDS
 
 
@@ -45,3 +50,70 @@ def test_hub_without_a_report_copies_it_without_a_recovery(world):
     hub.start()
     world.advance_time(20)
     assert get_report(world, hub).status.name == world.site.name
+
+
+def discard_without_hubs(world, monkeypatch, absent_hubs):
+    """Confirm a discard while the site has no link to `absent_hubs`, and stop the site."""
+    monkeypatch.setattr("replayhub.site.uploader.Uploader._list_hubs", lambda _self: [])
+    segment_id = world.open_agent().publish(create_arrays(), "liver").segment_id
+    world.advance_time(MIRROR_SECONDS)
+    world.network.refused_pairs.update((world.site.name, hub.name) for hub in absent_hubs)
+    assert world.call_node(world.site, DiscardOutbox([segment_id])).needs_prune_ids == []
+    world.site.crash()
+    assert not any(get_report(world, hub).discards for hub in absent_hubs)
+
+
+def drain_hub(world, hub):
+    survivor = world.hubs[-1]
+    world.call_node(survivor, RemoveHub(hub.name))
+    world.run_coroutine(world.wait_until(lambda: hub.name in survivor.node.catalog.settings.list_removed_hub_names()))
+    world.destroy_machine(hub)
+
+
+@pytest.mark.parametrize("world", [4], indirect=True)
+@pytest.mark.parametrize("follows_peers", [True, False])
+def test_discard_outlasts_the_drains_of_both_hubs_that_store_it(world, monkeypatch, follows_peers):
+    discard_without_hubs(world, monkeypatch, world.hubs[2:])
+    if not follows_peers:  # Only the copy that precedes each removal remains.
+        for hub in world.hubs:
+            monkeypatch.setattr(hub.node.report_copier, "copy_reports", create_drained_copier(hub.node.report_copier))
+    for hub in world.hubs[:2]:
+        drain_hub(world, hub)
+    world.advance_time(10)
+    assert sum(bool(get_report(world, hub).discards) for hub in world.hubs) >= 1 + follows_peers
+
+
+def create_drained_copier(copier):
+    copy_reports = copier.copy_reports
+
+    async def copy_from_drained_hub(link):
+        return not link.state.is_drained or await copy_reports(link)
+
+    return copy_from_drained_hub
+
+
+@pytest.mark.parametrize("world", [4], indirect=True)
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="HO1: a hub copies reports only from peers that it dials."
+)
+def test_discard_outlasts_the_drains_of_hubs_that_only_dial_out(world, monkeypatch):
+    discard_without_hubs(world, monkeypatch, world.hubs[2:])
+    world.network.refused_pairs.update((hub.name, peer.name) for hub in world.hubs[2:] for peer in world.hubs[:2])
+    for hub in world.hubs[:2]:
+        drain_hub(world, hub)
+    world.advance_time(10)
+    assert any(get_report(world, hub).discards for hub in world.hubs)
+
+
+def test_restarted_hub_copies_a_later_report_of_the_same_version(world):
+    hub, peer = world.hubs[:2]
+    world.advance_time(120)
+    earlier = get_report(world, hub)
+    hub.crash()
+    world.run_coroutine(world.site.node.reporter.push_report(), world.site)
+    world.site.crash()
+    later = get_report(world, peer)
+    assert (later.version, later.time > earlier.time) == (earlier.version, True)
+    hub.start()
+    world.advance_time(20)
+    assert get_report(world, hub).time == later.time

@@ -145,34 +145,36 @@ def discard_entries(
     defers_check = bool(tasks or agent_names) and not _can_list_segments(connection)
     if not defers_check:
         check_names(tasks, agent_names, used_names)
-    candidates = [
-        entry
-        for entry in entries
-        if (not agent_name or agent_name in entry.agents)
-        and (since is None or entry.time >= since)
-        and (until is None or entry.time < until)
-    ]
-    matches = [
-        entry for entry in candidates if (not tasks or entry.task in tasks) and (not only_held or entry.hold_reason)
-    ]
+
+    def compare_selectors(entry: QueuedSegment) -> set[bool | None]:
+        """Return whether each selector matches `entry`, or None where the site lacks the value."""
+        is_in_range = (since is None or entry.time >= since) and (until is None or entry.time < until)
+        return {
+            not agent_name or agent_name in entry.agents or (None if entry.is_unrecorded else False),
+            (since, until) == (None, None) or (None if entry.is_unrecorded else is_in_range),
+            not tasks or (None if entry.task is None else entry.task in tasks),
+            not only_held or (None if entry.task is None else bool(entry.hold_reason)),
+        }
+
+    matches = [entry for entry in entries if compare_selectors(entry) == {True}]
+    candidates = [entry for entry in entries if False not in compare_selectors(entry)]
     selected_ids = sorted(set(segment_ids)) or [entry.id for entry in matches if not entry.is_discarded]
-    may_omit = bool(tasks or only_held)
-    unreadable_ids = [entry.id for entry in candidates if may_omit and entry.task is None and not entry.is_discarded]
+    uncertain_ids = [entry.id for entry in candidates if None in compare_selectors(entry) and not entry.is_discarded]
     if selected_ids and not is_confirmed:
         require_confirmation(f"Discard {format_count(len(selected_ids), 'segment')}? This cannot be undone.")
     if selected_ids and not segment_ids:  # Before any deletion, because a signal or a lost response hides the result.
         click.echo("\n".join([INTERRUPTION_NOTICE, *selected_ids]), err=True)
-    result = DiscardResult([], [entry.id for entry in matches if entry.is_discarded])
-    requests = [DiscardOutbox([], batch) for batch in _split_batches(unreadable_ids)]
+    result = DiscardResult([], [entry.id for entry in candidates if entry.is_discarded])
+    requests = [DiscardOutbox([], batch) for batch in _split_batches(uncertain_ids)]
     _send_requests(
         connection, requests + list(map(DiscardOutbox, _split_batches(selected_ids))), result, as_json=as_json
     )
-    if unreadable_ids:
-        is_held = set(unreadable_ids) <= set(result.held_ids)
+    if uncertain_ids:
+        is_held = set(uncertain_ids) <= set(result.held_ids)
         state = "holds them until they are published again" if is_held else "may upload them, or has done so"
         raise ReplayHubError(
-            "These segments may match --task or --held, and were not discarded, because their files are unreadable "
-            f"or missing. The site {state}. Discard them by ID: {' '.join(unreadable_ids)}"
+            "These segments may match the selectors, and were not discarded, because their files or records are "
+            f"unreadable or missing. The site {state}. Discard them by ID: {' '.join(uncertain_ids)}"
         )
     if defers_check:
         check_names(tasks, agent_names, used_names)

@@ -150,7 +150,7 @@ def command(
     if unlisted_uploads:
         unlisted_uploads.check_selected(plan)
     if segment_filter != SegmentFilter():
-        check_abandoned_segments(client, segment_filter)
+        check_abandoned_segments(client, segment_filter, is_periodic=bool(min_age_seconds))
 
 
 def _read_ids(arguments: Iterable[str], lines: Iterable[str]) -> Iterator[str]:

@@ -159,8 +159,11 @@ def iterate_abandoned_names(client: NetworkClient, tasks: Iterable[str], agents:
         yield from (UsedNames(item.tasks or (), item.agents or ()) for item in selectors)
 
 
-def check_abandoned_segments(client: NetworkClient, segment_filter: SegmentFilter) -> None:
-    """Raise ConflictError if a site may deliver a match of `segment_filter` whose add only removed hubs stored."""
+def check_abandoned_segments(client: NetworkClient, segment_filter: SegmentFilter, *, is_periodic: bool) -> None:
+    """Raise ConflictError if a site may deliver a match of `segment_filter` whose add only removed hubs stored.
+
+    With `is_periodic`, a site that has yet to report is no error, because a later run names its matches.
+    """
     results = _query_after_abandonment(client, ListAbandonedSegments(segment_filter))
     if segment_ids := sorted({segment_id for result in results.values() for segment_id in result.ids}):
         raise ConflictError(
@@ -173,7 +176,7 @@ def check_abandoned_segments(client: NetworkClient, segment_filter: SegmentFilte
             "import' for those hubs, or run 'replayhub list' at these sites and prune the matches by ID."
         )
     unreported = [set(result.unreported_sites) for result in results.values() if result.unreported_sites is not None]
-    if unreported and (site_names := sorted(set.intersection(*unreported))):
+    if unreported and not is_periodic and (site_names := sorted(set.intersection(*unreported))):
         raise ConflictError(
             "These sites may deliver matching segments that only removed hubs listed, and have not reported since the "
             f"removal: {', '.join(site_names)}. Start, resume, upgrade or revoke them, and run the command again."

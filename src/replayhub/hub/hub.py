@@ -213,7 +213,9 @@ class Hub(Node):
             repeat_step("census", self.census.check_segments),
             *(repeat_forever(self.evictor.evict_next_batch) for _ in range(EVICTION_CONCURRENCY)),
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
-            repeat_forever(self.membership.advance_departures, membership.DRAIN_CHECK_INTERVAL_SECONDS),
+            repeat_forever(
+                lambda: self.membership.advance_departures(self.report_copier), membership.DRAIN_CHECK_INTERVAL_SECONDS
+            ),
             repeat_forever(self.cache_filler.trim_cache),
             repeat_forever(self.offloader.offload_next_batch, OFFLOAD_INTERVAL_SECONDS),
             repeat_forever(self.retention.enforce_cap, retention.CHECK_INTERVAL_SECONDS),

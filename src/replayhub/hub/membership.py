@@ -31,6 +31,7 @@ from replayhub.hub.capacity import (
 )
 from replayhub.hub.removal_checks import LastCopyCheck, get_replica_capacity
 from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.report_copies import ReportCopier
 from replayhub.hub.survey import Surveyor
 from replayhub.hub.sync import HubSync
 from replayhub.node.base import Node
@@ -193,7 +194,7 @@ class Membership:
         # R11: the check of `remove --dead` asks only members, so a hub that left would leave its rollback undetected.
         return self._node.rollback_check.is_confirmed and len(ready_names & active_names) >= COPY_COUNT
 
-    async def advance_departures(self) -> None:
+    async def advance_departures(self, report_copier: ReportCopier) -> None:
         """Advance this hub's own drain, and remove the peers that report that they are drained."""
         node = self._node
         if node.disk.is_recovering:
@@ -210,6 +211,8 @@ class Membership:
                 and link.state
                 and link.state.is_drained
                 and self._replicas.is_active
+                # R16: a member then has each of its reports, and the others copy them once they learn of the removal.
+                and (not link.is_up or await report_copier.copy_reports(link))
             ):
                 removed = msgspec.structs.replace(member, state="removed")
                 await self._author.publish_settings([removed], member.actor, member.reason)

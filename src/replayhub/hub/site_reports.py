@@ -126,9 +126,6 @@ class SiteReports:
                 raise ConflictError(previous.status.mirror_error)
         return previous.disk if previous else None
 
-    def has_report(self, site_name: str) -> bool:
-        return site_name in self._summaries
-
     async def handle_copy(self, _principal: Principal, request: CopySiteReport) -> ReportCopy | None:
         rows = self._node.database.query("SELECT time, report FROM site_reports WHERE site = ?", request.site)
         return ReportCopy(*rows[0]) if rows else None
@@ -143,12 +140,15 @@ class SiteReports:
             raise InvalidRequestError(f"The copy of the report of {site_name} is that of {report.status.name!r}.")
         async with self._locks.hold(site_name):
             if stored := self._summaries.get(site_name):
-                copied = _summarize_report(report, copy.time)
-                if (self._is_valid(copied), copied.version) <= (self._is_valid(stored), stored.version):
+                if self._get_order(_summarize_report(report, copy.time)) <= self._get_order(stored):
                     return
                 names = dict.fromkeys([*stored.agent_names, *report.known_agent_names])
                 report.known_agent_names = list(names)[:MAX_KNOWN_NAME_COUNT]
             await self._store_report(report, copy.time)
+
+    def _get_order(self, summary: _Summary) -> tuple[bool, tuple[int, int], float]:
+        """A site's status changes without a commit, so its own clock orders the reports of one version."""
+        return self._is_valid(summary), summary.version, summary.site_time or 0.0
 
     async def _store_report(self, report: _StoredReport, time: float) -> None:
         summary = _summarize_report(report, time)
@@ -207,7 +207,7 @@ class SiteReports:
             for name in self._settings.list_site_names()
             if hub_names
             and name not in aware_names
-            and (self.has_report(name) or self._settings.get(SiteRegistration, name))
+            and (name in self._summaries or self._settings.get(SiteRegistration, name))
         ]
 
     def get_unreported_seconds(self, connected_names: Container[str]) -> dict[str, float]:

@@ -8,6 +8,7 @@ from replayhub.node.schemas import check_schema
 from replayhub.segment.header import SegmentHeader
 from replayhub.site.egress import BLOCKED_REASON, Egress
 from replayhub.site.outbox import Outbox, OutboxEntry
+from replayhub.site.publication_records import UNRECORDED_AGENT
 from replayhub.site.uploader import Uploader
 from replayhub.transport.messages import safety
 from replayhub.transport.service import Principal
@@ -70,4 +71,5 @@ class OutboxListing:
             delay_reason,
             is_lost,
             is_blocked,
+            is_unrecorded=all(item.agent == UNRECORDED_AGENT for item in entry.publications),
         )

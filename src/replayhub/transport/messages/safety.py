@@ -53,6 +53,7 @@ class QueuedSegment(msgspec.Struct):
     is_lost: bool = False  # Its file is damaged or missing.
     is_blocked: bool = False  # It is held until it is published again or discarded.
     is_discarded: bool = False  # It is no longer queued, and needs a prune.
+    is_unrecorded: bool = False  # Its publication's record is lost, so `agents` and `time` are placeholders.
 
 
 class OutboxPage(msgspec.Struct):
