@@ -8,8 +8,7 @@
 - **Second fix:** the check passed during those 5 minutes. It now fails at once if the site's registration is over 10 s
   old or precedes its credential. A site reports when it registers, so the 10 s only exempt its first start. A rebuilt hub
   also [copies the reports](k17-refused-or-forgotten-discards.md).
-- **Limit:** if only the rebuilt hub had the site's last report, the check judges by the previous one until that is 5
-  minutes old, as if the site had stopped before its last report. The tester's script meets this, and passes once it lets
-  both hubs store the report.
+- **Third fix:** a hub that had missed the last report kept its earlier one, which passed the check for up to 5 minutes
+  after the other hub's rebuild. It now [copies the later one](ho1-drain-loses-discard.md).
 - **Test:** `tests/simulation/test_unreported_sites.py`.
 - **Cost:** that of OT11. `status --check` fails from a `site reissue` until the site has joined and reported.

@@ -11,8 +11,8 @@
 
 - **Cause:** only the site sent its report, so rebuilding each hub while the site was down lost every copy. That also hid
   the site's faults (DO7).
-- **Fix:** before its recovery ends, a hub copies later reports from its peers. At any time it copies those that it lacks,
-  which covers an added hub. A copy keeps its time and credential, so a void report stays void.
+- **Fix:** before its recovery ends, a hub copies later reports from its peers. [HO1](ho1-drain-loses-discard.md) extends that
+  to other times. A copy keeps its time and credential, so a void report stays void.
 - **Test:** the case `rebuilt_hubs` of the first test above, and `tests/simulation/test_report_copies.py`.
 - **Cost:** one new request, for each site and peer in a recovery. A failed copy is retried after the recovery, so that it
   cannot stall one.

@@ -1,0 +1,17 @@
+# HO1: two drains lost a confirmed discard
+
+- **Found by** a model tester, on real processes. A model wrote the fix.
+- **Symptom:** two of four hubs missed a discard, and the site lost its disk. After the other two were drained, the
+  restored site uploaded the segment.
+- **Cause:** outside a recovery, a hub copied only the reports that it lacked, and a drain handed over none.
+- **Fix:** a hub always takes the later report. It asks each peer when that peer or it restarts, and when the members or
+  their states change. It removes a drained peer only after copying its reports. The site's clock orders reports of one
+  version, because a status can change without a commit.
+- **Rejected:** a leaving hub that sends its reports. A hub's token alone could then forge discards.
+- **Test:** `tests/simulation/test_report_copies.py`.
+- **Cost:** at each of those events, a hub downloads each site's report from the peers concerned. Not measured.
+
+## Open
+
+A hub copies only from upgraded peers that it can dial. It removes any other drained peer without a copy, since that drain
+could otherwise never end. The expected failure is `test_discard_outlasts_the_drains_of_hubs_that_only_dial_out`.
