@@ -5,13 +5,15 @@
   restored site uploaded the segment.
 - **Cause:** outside a recovery, a hub copied only the reports that it lacked, and a drain handed over none.
 - **Fix:** a hub always takes the later report. It asks each peer when that peer or it restarts, and when the members or
-  their states change. It removes a drained peer only after copying its reports. The site's clock orders reports of one
+  their states change. It asks a drained peer once more before it removes it. The site's clock orders reports of one
   version, because a status can change without a commit.
+- **Failed attempt:** to delay the removal until that copy succeeds. A hub that restarts after its seal serves no report,
+  so its drain never ended, which a test in `test_unconfirmed_hubs.py` showed.
 - **Rejected:** a leaving hub that sends its reports. A hub's token alone could then forge discards.
 - **Test:** `tests/simulation/test_report_copies.py`.
 - **Cost:** at each of those events, a hub downloads each site's report from the peers concerned. Not measured.
 
 ## Open
 
-A hub copies only from upgraded peers that it can dial. It removes any other drained peer without a copy, since that drain
-could otherwise never end. The expected failure is `test_discard_outlasts_the_drains_of_hubs_that_only_dial_out`.
+A hub copies only from upgraded peers that it can dial. A report that arrives during a drain also stays behind if the
+last copy fails. The expected failure is `test_discard_outlasts_the_drains_of_hubs_that_only_dial_out`.

@@ -211,9 +211,11 @@ class Membership:
                 and link.state
                 and link.state.is_drained
                 and self._replicas.is_active
-                # R16: a member then has each of its reports, and the others copy them once they learn of the removal.
-                and (not link.is_up or await report_copier.copy_reports(link))
             ):
+                # R16: the other members copy these once they learn of the removal. A failure must not delay it,
+                # because a hub that has restarted since its seal never serves them.
+                if link.is_up:
+                    await report_copier.copy_reports(link)
                 removed = msgspec.structs.replace(member, state="removed")
                 await self._author.publish_settings([removed], member.actor, member.reason)
 

@@ -4,7 +4,7 @@ import asyncio
 import logging
 
 from replayhub.concurrency import gather_all
-from replayhub.errors import InvalidRequestError, LimitExceededError, NotFoundError, ReplayHubError
+from replayhub.errors import NotFoundError, ReplayHubError
 from replayhub.hub.site_reports import SiteReports
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
@@ -54,6 +54,5 @@ class ReportCopier:
                 break
             except ReplayHubError as error:
                 logger.info("Cannot copy the report of %s from %s: %s", site_name, link.name, error)
-                if not isinstance(error, InvalidRequestError | LimitExceededError):  # A retry would repeat these.
-                    return False
+                return False
         return True
