@@ -13,4 +13,4 @@
 In `91a5c58`, `_resolve_grant` reads every void hub as removed, and the void hub itself runs that code, so it starts no drain.
 An upgraded hub that has never dialled it has the same records as for a hub that a stolen token added and never started.
 Keeping that one a member would leave the thief a valid hub token. 0.1.0 records no authorization, so its additions are never void.
-A failed reissue at an upgraded hub [voids nothing](operator-lock-out.md), whichever release the command has.
+A failed reissue voids nothing only if [both its hub and its command are upgraded](operator-lock-out.md).

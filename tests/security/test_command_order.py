@@ -33,6 +33,11 @@ def start_connected_hubs(hubs):
     wait_until(lambda: all(sum(link.is_up for link in hub.get_status().links) == len(hubs) - 1 for hub in hubs))
 
 
+def start_checked_hubs(hubs):
+    start_connected_hubs(hubs)
+    wait_until(lambda: not any(hub.get_status().unanswered_hubs for hub in hubs))
+
+
 def mock_earlier_release(monkeypatch, is_earlier_release):
     fetch_status = NetworkClient.fetch_status
 
@@ -105,7 +110,8 @@ def test_unwritable_version_directory_does_not_prevent_a_suspension(create_netwo
 
 def test_change_with_an_unwritable_version_directory_is_confirmed_only_if_all_hubs_but_one_answer(create_network):
     network = create_network(4, 1)
-    start_connected_hubs(network.hubs[:3])
+    start_checked_hubs(network.hubs)
+    network.hubs[3].kill()
     network.admin_kit.with_name("admin.toml.versions").touch()
     arguments = ["site-1", "--hub", "hub-1", "--kit", str(network.admin_kit)]
     site.command.main(["resume", *arguments], standalone_mode=False)
@@ -194,6 +200,42 @@ def test_hubs_that_missed_a_reissue_do_not_keep_the_cursors_that_it_voided(creat
         hub.kill()
     with pytest.raises(UnavailableError, match="needs all hubs but one"):
         invite_site(client, network.admin_kit, request, "hub-3")
+
+
+def test_hub_that_missed_a_join_does_not_void_the_cursors_that_it_is_asked_to_keep(create_network):
+    network = create_network(4, 1, use_proxy=True)
+    start_checked_hubs(network.hubs)
+    code = network.run_admin_cli("site", "reissue", "site-1", "--yes", "--hub", "hub-3").stdout
+    for hub in network.hubs:
+        wait_until(lambda hub=hub: Settings(hub.channel.call(ListSettings())).get(Credential, "site-1").invitation)
+    network.partition_nodes(network.hubs[:2], network.hubs[2:])
+    run_join(network, code, "site-1")
+    client = NetworkClient.from_admin_kit(network.admin_kit, 30)
+    request = InviteSite("site-1", "", 600, is_reissue=True, should_keep_cursors=True)
+    with pytest.raises(UnavailableError, match="hub-1 lacks the latest reissue or join"):
+        invite_site(client, network.admin_kit, request, "hub-1")
+    invite_site(client, network.admin_kit, request, "hub-3")
+
+
+@pytest.mark.parametrize("is_wiped", [True, False], ids=["recovering", "unchecked"])
+@pytest.mark.parametrize("command", ["keep-cursors", "suspend"])
+def test_recovering_or_unchecked_hub_does_not_count_among_all_hubs_but_one(create_network, is_wiped, command):
+    network = create_network(4, 1)
+    start_checked_hubs(network.hubs)
+    for hub in network.hubs[2:]:
+        hub.kill()
+    if is_wiped:
+        network.hubs[3].wipe_data()
+    network.hubs[3].start(*["--rebuild"] * is_wiped)
+    wait_until(lambda: network.hubs[3].get_status().state == ("recovering" if is_wiped else "ready"))
+    arguments = ["site-1", "--hub", "hub-1", "--kit", str(network.admin_kit)]
+    if command == "suspend":
+        network.admin_kit.with_name("admin.toml.versions").touch()
+        with pytest.raises(UnavailableError, match=r"made the change, but .* cannot be written"):
+            site.command.main(["suspend", *arguments], standalone_mode=False)
+    else:
+        with pytest.raises(UnavailableError, match=r"needs all hubs but one.* hub-3, hub-4\. Nothing was changed"):
+            site.command.main(["reissue", *arguments, "--yes", "--keep-cursors"], standalone_mode=False)
 
 
 def test_dead_removal_goes_to_an_upgraded_hub_that_awaits_the_dead_one(start_network, monkeypatch):

@@ -146,18 +146,8 @@ def test_abandoned_operator_token_loses_to_the_confirmed_one():
     run_script(script)
 
 
-@pytest.mark.parametrize(
-    "is_hub_upgraded",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AuthenticationError, reason="Operator lock-out: the record looks completed."
-            ),
-        ),
-    ],
-)
+@pytest.mark.xfail(strict=True, raises=AuthenticationError, reason="Operator lock-out: the record looks completed.")
+@pytest.mark.parametrize("is_hub_upgraded", [True, False])
 def test_failed_reissue_by_an_earlier_command_loses_to_a_retry_with_another_token(is_hub_upgraded):
     async def script(world):
         if is_hub_upgraded:
@@ -171,12 +161,16 @@ def test_failed_reissue_by_an_earlier_command_loses_to_a_retry_with_another_toke
     run_script(script)
 
 
-def test_reissue_that_an_earlier_command_completes_by_using_its_token_beats_a_later_one():
+@pytest.mark.parametrize("has_peer", [True, False])
+def test_reissue_that_an_earlier_command_completes_by_using_its_token_beats_a_later_one(has_peer):
     async def script(world):
         await leave_pending(world, world.hubs[0], ReplaceOperatorToken(hash_token("new")))
         world.network.dropped_pairs.clear()
         world.partition_machines(world.hubs[2:])
         await world.wait_until(lambda: not world.hubs[0].node.catalog.pending_heads)
+        if not has_peer:
+            world.partition_machines(world.hubs[:1])
+            await world.wait_until(lambda: not world.hubs[1].node.links.list_reachable())
         await world.create_channel(world.hubs[1], "new").call(ListSettings())
         await world.create_channel(world.hubs[2]).call(ReplaceOperatorToken(hash_token("later")))
         await heal_partition(world)

@@ -3,15 +3,20 @@
 import asyncio
 import contextlib
 import http.client
+import multiprocessing
+import os
+import resource
 import socket
 import ssl
+import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 import uvloop
 
 from replayhub.deployment.certificates import create_authority, issue_server_certificate
-from replayhub.errors import ConfigurationError, SchemaMismatchError
+from replayhub.errors import ConfigurationError, LimitExceededError, ReplayHubError, SchemaMismatchError
 from replayhub.transport import application, exchange, server
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.body_reader import BodyReader
@@ -121,6 +126,61 @@ def test_certificate_reload_leaks_no_socket(node):
     def use_node():
         node.reload_certificate()
         assert node.count_sockets(CLOSE) == 0
+
+    node.run_client(use_node)
+
+
+def test_certificate_reload_starts_no_server_while_descriptors_are_scarce(node, monkeypatch):
+    def use_node():
+        served_pem = node.endpoint.certificate_pem
+        node.pem_path.write_text(served_pem + "\n")
+        with monkeypatch.context() as patch:
+            patch.setattr(resource, "getrlimit", lambda _resource: (len(list_descriptors()) + 4,) * 2)
+            with pytest.raises(LimitExceededError, match="free file descriptors"):
+                node.reload_certificate()
+        assert node.endpoint.certificate_pem == served_pem
+        node.reload_certificate()
+        assert node.endpoint.certificate_pem != served_pem
+
+    node.run_client(use_node)
+
+
+def exhaust_descriptors_during_reload(directory):
+    node = StubNode(directory)
+    create_server = node.endpoint._create_server
+
+    def create_server_with_few_descriptors(handler):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (len(list_descriptors()) + 1,) * 2)
+        return create_server(handler)
+
+    def use_node():
+        node.endpoint._create_server = create_server_with_few_descriptors
+        with contextlib.suppress(OSError, ReplayHubError):
+            node.reload_certificate()
+        time.sleep(10)  # The runtime starts in another thread, after the listener.
+        os._exit(0)
+
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    node.run_client(use_node)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HX5: Granian aborts if a runtime gets no descriptor.")
+def test_process_survives_a_descriptor_shortage_that_begins_during_a_certificate_reload(tmp_path):
+    process = multiprocessing.get_context("spawn").Process(target=exhaust_descriptors_during_reload, args=(tmp_path,))
+    process.start()
+    process.join(60)
+    process.kill()
+    assert process.exitcode == 0
+
+
+def test_failed_certificate_reload_reports_the_served_certificate(node, monkeypatch):
+    def use_node():
+        served_pem = node.endpoint.certificate_pem
+        node.pem_path.write_text(served_pem + "\n")
+        monkeypatch.setattr(server._Server, "serve", AsyncMock(side_effect=OSError("Cannot bind")))
+        with pytest.raises(ConfigurationError, match="Cannot bind"):
+            node.reload_certificate()
+        assert node.endpoint.certificate_pem == served_pem
 
     node.run_client(use_node)
 

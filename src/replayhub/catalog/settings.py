@@ -88,7 +88,6 @@ class Succession(msgspec.Struct, frozen=True):
     ratified_nonces: tuple[int, ...]  # The grants of earlier tokens that were valid where this one replaced them.
     replaced_hashes: tuple[str, ...] = ()
     is_provisional: bool = False  # The operator has not yet confirmed that the kit holds this token.
-    is_confirmed_by_use: bool = False  # Its command sends no confirmation, so a request with this token counts as one.
 
 
 class Credential(Setting, frozen=True, kw_only=True):

@@ -2,13 +2,14 @@
 
 import logging
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from replayhub.catalog.settings import AnySetting, Setting, Settings
 from replayhub.client.fan_out import run_for_each
-from replayhub.client.network import PROBE_TIMEOUT_SECONDS, HubConnection, NetworkClient
+from replayhub.client.network import PROBE_TIMEOUT_SECONDS, HubConnection, NetworkClient, is_serving
 from replayhub.config_files import write_private_file
 from replayhub.errors import UnavailableError
 from replayhub.store.disk import sync_path
@@ -58,30 +59,49 @@ def send_ordered_change(
     version, path = reserve_version(client.settings, kit_path, key), _get_version_path(kit_path, key)
     is_stored = _read_version(path) >= version
     result = hub.send_change(msgspec.structs.replace(request, version=version))
-    if not hub.supports_change_versions and not _is_winning_change(client, hub.name, key):
+    if hub.supports_change_versions and is_stored:
+        return result
+    survey = fetch_settings_survey(client)
+    is_winning, has_every_member = survey.has_winning_record(hub.name, key), len(survey.by_hub) == len(client.urls)
+    if not hub.supports_change_versions and not (is_winning and has_every_member):
         raise UnavailableError(
             f"{hub.name} made the change, but runs an earlier release, so an earlier change at another hub may "
             "override it. Run the command again when an upgraded hub is ready, or when all hubs are connected."
         )
-    # Two hubs store each confirmed change, so all members but one show it.
-    if not is_stored and not _is_winning_change(client, hub.name, key, max_absent_count=1):
+    if not (is_winning and (has_every_member or survey.is_complete)):
         raise UnavailableError(
             f"{hub.name} made the change, but {path} cannot be written, so an earlier change at other hubs may "
-            "override it. Run the command again when all hubs but one are connected."
+            "override it. Run the command again when all hubs are connected."
         )
     return result
 
 
-def fetch_settings_by_hub(client: NetworkClient) -> dict[str, list[AnySetting]]:
-    """Return the settings of each member that answers."""
-    return run_for_each(client.urls, lambda name: client.probe_hub(name, ListSettings()), PROBE_TIMEOUT_SECONDS)[0]
+@dataclass(frozen=True)
+class SettingsSurvey:
+    by_hub: dict[str, list[AnySetting]]  # Of each member that answered.
+    unverified_names: list[str]  # Members that did not answer, or that may have lost records which they acknowledged.
+
+    @property
+    def is_complete(self) -> bool:
+        """Two hubs store each confirmed change, so all members but one show it, if their disks are verified."""
+        return len(self.unverified_names) <= 1
+
+    def has_winning_record(self, hub_name: str, key: SettingKey) -> bool:
+        """Return whether `hub_name` answered, and no member has a record of `key` that overrides that hub's."""
+        if hub_name not in self.by_hub:
+            return False
+        record = Settings(self.by_hub[hub_name]).get(*key)
+        winner = Settings(setting for settings in self.by_hub.values() for setting in settings).get(*key)
+        return (record and (record.version, record.time)) == (winner and (winner.version, winner.time))
 
 
-def _is_winning_change(client: NetworkClient, hub_name: str, key: SettingKey, max_absent_count: int = 0) -> bool:
-    """Return whether enough members answer, and none has a record of `key` that overrides that of `hub_name`."""
-    results = fetch_settings_by_hub(client)
-    if hub_name not in results or len(client.urls) - len(results) > max_absent_count:
-        return False
-    change = Settings(results[hub_name]).get(*key)
-    winner = Settings(setting for settings in results.values() for setting in settings).get(*key)
-    return change is not None and winner is not None and (change.version, change.time) == (winner.version, winner.time)
+def fetch_settings_survey(client: NetworkClient) -> SettingsSurvey:
+    """Read the statuses first, so that settings from before the end of a recovery never count as verified."""
+    verified_names = {
+        name
+        for name, status in client.fetch_statuses().results.items()
+        # An earlier release, which lacks `supports_change_versions`, does not report `unanswered_hubs` either.
+        if is_serving(status) and not status.unanswered_hubs and status.supports_change_versions
+    }
+    by_hub = run_for_each(client.urls, lambda name: client.probe_hub(name, ListSettings()), PROBE_TIMEOUT_SECONDS)[0]
+    return SettingsSurvey(by_hub, sorted(client.urls.keys() - (verified_names & by_hub.keys())))

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import msgspec
 
-from replayhub.catalog.settings import Credential, Settings
+from replayhub.catalog.settings import Credential
 from replayhub.client.network import HubConnection, NetworkClient
-from replayhub.client.ordered_changes import fetch_settings_by_hub, send_ordered_change
+from replayhub.client.ordered_changes import fetch_settings_survey, send_ordered_change
 from replayhub.config_files import load_toml, read_text, write_private_file
 from replayhub.deployment.config import NodeDirectory, SiteConfig
 from replayhub.deployment.hub_client import create_hub_client
@@ -91,22 +91,17 @@ def _check_hubs_keep_cursors(client: NetworkClient, hub: HubConnection) -> None:
 
 
 def _check_credential_is_current(client: NetworkClient, hub_name: str, site_name: str) -> None:
-    """`hub_name` trusts the reports of the credential that it knows, which a reissue that it missed may have voided.
-
-    Two hubs store each confirmed reissue, so all members but one show it.
-    """
-    epochs = {
-        name: Settings(settings).get_change_version(Credential, site_name)
-        for name, settings in fetch_settings_by_hub(client).items()
-    }
-    absent_names = sorted(client.urls.keys() - epochs.keys())
-    if len(absent_names) > 1 or hub_name in absent_names:
+    """`hub_name` trusts the reports of the token that it knows, which may precede the latest reissue or join."""
+    survey = fetch_settings_survey(client)
+    if hub_name in survey.by_hub and not survey.has_winning_record(hub_name, (Credential, site_name)):
         raise UnavailableError(
-            f"--keep-cursors needs all hubs but one. No answer from {', '.join(absent_names)}. Nothing was changed."
+            f"{hub_name} lacks the latest reissue or join of {site_name}. Nothing was changed. "
+            "Run the command again later."
         )
-    if epochs[hub_name] < max(epochs.values()):
+    if not survey.is_complete or hub_name not in survey.by_hub:
         raise UnavailableError(
-            f"{hub_name} lacks the latest reissue of {site_name}. Nothing was changed. Run the command again later."
+            f"--keep-cursors needs all hubs but one, including {hub_name}. Unreachable, not ready or without a "
+            f"complete rollback check: {', '.join(survey.unverified_names)}. Nothing was changed."
         )
 
 

@@ -1,16 +1,14 @@
 """Invitations, suspensions and token renewals. docs/security.md states how concurrent changes resolve."""
 
 import asyncio
-import contextlib
 
 import msgspec
 
 from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import Credential, HubMember, Invitation, RenewedToken, SiteAccess, Succession
 from replayhub.concurrency import KeyedLock
-from replayhub.errors import AuthenticationError, ConflictError, LimitExceededError, NotFoundError, StorageFullError
+from replayhub.errors import ConflictError, LimitExceededError, NotFoundError, StorageFullError
 from replayhub.hub.author import RecordAuthor
-from replayhub.hub.authorization import act_for_principal
 from replayhub.hub.site_reports import get_trusted_report_time, list_trusted_root_hashes
 from replayhub.node.base import Node
 from replayhub.transport.messages.access import InviteSite, JoinSite, RenewToken, ReplaceOperatorToken, SetSiteAccess
@@ -35,7 +33,6 @@ class AccessRequests:
         self._renewal_lock = asyncio.Lock()
         self._join_locks = KeyedLock()
         self._claimed_hashes: dict[Invitation, str] = {}
-        self._used_principal: Principal | None = None
 
     async def handle_invite(self, principal: Principal, request: InviteSite) -> float:
         existing = self._settings.get(Credential, request.name)
@@ -121,10 +118,13 @@ class AccessRequests:
         return Empty()
 
     async def handle_replace_operator_token(self, principal: Principal, request: ReplaceOperatorToken) -> Empty:
-        """The first record is always provisional: if it stays pending, the operator may abandon its token."""
-        if request.token_hash != principal.token_hash:
-            credential = self._tokens.get_credential(principal.token_hash)
-            succession = credential.succession or Succession((), ())
+        credential = self._tokens.get_credential(principal.token_hash)
+        succession = credential.succession or Succession((), ())
+        if request.token_hash == principal.token_hash:
+            if not succession.is_provisional:
+                return Empty()
+            succession = msgspec.structs.replace(succession, is_provisional=False)
+        else:
             self._check_unused(request.token_hash)
             if request.token_hash in succession.replaced_hashes:
                 raise ConflictError("token_hash belongs to a replaced token. Delete the kit's .next file, and retry.")
@@ -132,50 +132,15 @@ class AccessRequests:
                 (*succession.replacement_times, self._clock.get_time()),
                 succession.ratified_nonces,
                 (*succession.replaced_hashes, *credential.token_hashes),
-                is_provisional=True,
-                is_confirmed_by_use=not request.is_provisional,
+                request.is_provisional,
             )
             epoch = credential.epoch + 1
             credential = msgspec.structs.replace(credential, token_hashes=(request.token_hash,), epoch=epoch)
-            await self._publish_succession(credential, succession, request.reason)
-            if request.is_provisional:
-                return Empty()
-        await self._confirm_replacement(request.token_hash, request.reason)
-        return Empty()
-
-    def record_operator_request(self, principal: Principal) -> None:
-        """A command of an earlier release completes a failed reissue merely by using the new token."""
-        credential = self._settings.get(Credential, principal.name)
-        succession = credential and principal.token_hash in credential.token_hashes and credential.succession
-        if succession and succession.is_provisional and succession.is_confirmed_by_use:
-            self._used_principal = principal
-            self._catalog.changed.notify()
-
-    async def confirm_used_token(self) -> None:
-        await self._catalog.changed.wait_until(lambda: self._used_principal and not self._has_pending_settings())
-        principal = self._used_principal
-        assert principal is not None
-        with contextlib.suppress(AuthenticationError):  # The token has been replaced since.
-            credential = self._tokens.get_credential(principal.token_hash)
-            await self._confirm_replacement(principal.token_hash, credential.reason)
-        if self._used_principal == principal:
-            self._used_principal = None
-
-    async def _confirm_replacement(self, token_hash: str, reason: str) -> None:
-        credential = self._tokens.get_credential(token_hash)
-        if credential.succession and credential.succession.is_provisional:
-            succession = msgspec.structs.replace(credential.succession, is_provisional=False)
-            with act_for_principal(Principal("operator", credential.name, token_hash)):
-                await self._publish_succession(credential, succession, reason)
-
-    async def _publish_succession(self, credential: Credential, succession: Succession, reason: str) -> None:
         nonces = {*succession.ratified_nonces, *self._settings.list_valid_nonces()}
         succession = msgspec.structs.replace(succession, ratified_nonces=tuple(sorted(nonces)))
         credential = msgspec.structs.replace(credential, succession=succession)
-        await self._author.publish_settings([credential], credential.name, reason)
-
-    def _has_pending_settings(self) -> bool:
-        return any(get_kind(stream) == Kind.SETTING for stream in self._catalog.pending_heads)
+        await self._author.publish_settings([credential], principal.name, request.reason)
+        return Empty()
 
     async def announce_start(self) -> None:
         """Set `has_started` for added hubs as soon as they can take replicas. Earlier releases do not set their own."""
@@ -186,7 +151,7 @@ class AccessRequests:
     def _list_unannounced_hubs(self) -> list[Credential]:
         """Consider this hub, and the peers that it has dialled, which takes their certificate from `ca.key`."""
         peer_names = [link.name for link in self._links.list_reachable() if link.completed_sync]
-        if not peer_names or self._has_pending_settings():
+        if not peer_names or any(get_kind(stream) == Kind.SETTING for stream in self._catalog.pending_heads):
             return []
         credentials = filter(None, (self._settings.get(Credential, name) for name in (self._hub_name, *peer_names)))
         return [item for item in credentials if item.authorization and item.token_hashes and not item.has_started]

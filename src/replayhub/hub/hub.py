@@ -202,7 +202,6 @@ class Hub(Node):
             repeat_forever(self.readiness.complete_recovery),
             repeat_forever(self._detect_catalog_stall, STALL_CHECK_INTERVAL_SECONDS),
             repeat_forever(self.access.announce_start),
-            repeat_forever(self.access.confirm_used_token),
             repeat_step("deletion of pruned replicas", self.replicas.delete_pruned),
             repeat_step("scrub", self.scrubber.advance_pass),
             repeat_step("check of file sizes", self.scrubber.check_sizes),
@@ -227,8 +226,6 @@ class Hub(Node):
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
         if isinstance(request, sync.GetRecords | replication.ReadSmallReplicas | replication.CopySiteReport):
             await self.sync.check_peer_access(principal)
-        if principal.role == "operator":
-            self.access.record_operator_request(principal)
         with act_for_principal(principal):
             return await super().handle_request(principal, request)
 

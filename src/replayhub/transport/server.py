@@ -8,6 +8,7 @@ event loop.
 import asyncio
 import contextlib
 import os
+import resource
 import socket
 import ssl
 from collections.abc import AsyncIterator
@@ -20,7 +21,7 @@ from granian.net import SocketSpec  # type: ignore[attr-defined]
 from granian.server.embed.asyncio import Server
 
 from replayhub.config_files import read_text
-from replayhub.errors import ConfigurationError
+from replayhub.errors import ConfigurationError, LimitExceededError
 from replayhub.transport.application import Application
 from replayhub.transport.descriptors import borrow_sockets, list_descriptors
 
@@ -29,6 +30,7 @@ UNREAD_RESPONSE_MILLISECONDS = 60_000
 DRAIN_TIMEOUT_SECONDS = 8.0
 START_POLL_SECONDS = 0.005
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
+FREE_DESCRIPTORS_PER_SERVER = 8  # A server opens 5. Granian aborts the process if its runtime cannot open one.
 
 
 def _ignore_late_shutdown(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -82,8 +84,14 @@ class Endpoint:
 
     async def reload_certificate(self) -> None:
         """Give new connections the present certificate file. Requests in progress finish on the old servers."""
-        self.certificate_pem, old_servers = self._load_certificate(), list(self._servers)
+        certificate_pem, old_servers = self._load_certificate(), list(self._servers)
+        free_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - len(list_descriptors())
+        if free_count < (required_count := FREE_DESCRIPTORS_PER_SERVER * len(old_servers)):
+            raise LimitExceededError(
+                f"A new certificate needs {required_count} free file descriptors, not {free_count}."
+            )
         await self._start_servers([server.target for server in old_servers])
+        self.certificate_pem = certificate_pem
         await self._stop_servers(old_servers)
 
     def _load_certificate(self) -> str:
