@@ -1,6 +1,7 @@
 """An idle site's report reaches a hub that lacks it long before the next one is due."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
@@ -27,5 +28,6 @@ def test_refused_report_is_sent_again_to_a_rebuilt_hub(monkeypatch):
         return get_time() - start_time
 
     monkeypatch.setattr(SiteReports, "handle_store", refuse_or_store)
+    monkeypatch.setattr(SiteReports, "adopt_copy", AsyncMock())  # Only the site may supply the report.
     assert run_script(measure_seconds_until_reported, site_count=1) < 10
     assert errors == []
