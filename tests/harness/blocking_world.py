@@ -101,6 +101,12 @@ class BlockingWorld(ScriptedWorld):
         self.site.start()
         self.run_coroutine(self.wait_until(lambda: self.site.node and not self.site.node.get_status().is_catching_up))
 
+    def reconnect_wiped_site(self):
+        """Replace the disk of the partitioned site before it can mirror its state, and start it with all links."""
+        self.site.replace_disk()
+        self.network.dropped_pairs.clear()
+        self.site.start()
+
     def roll_back_site(self, offline_seconds=8):
         """Let the site mirror its state, and start it from the snapshot `site.backup`, at first without any link."""
         self.advance_time(MIRROR_SECONDS)

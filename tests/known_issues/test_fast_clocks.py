@@ -1,4 +1,4 @@
-"""Fast clocks that are not most of the network's do not change which segments a time range selects."""
+"""Wrong clocks do not change which segments a time range selects."""
 
 import asyncio
 
@@ -47,3 +47,21 @@ def test_one_fast_hub_clock_sets_no_segment_time_while_most_sites_are_down():
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="CO6: fast sites win a tie against all hubs")
 def test_fast_site_clocks_that_are_half_of_all_clocks_set_no_segment_time():
     run_script(lambda world: check_time_selection(world, world.sites), hub_count=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7: the network's time is that of most clocks")
+def test_segment_that_is_saved_while_most_clocks_are_behind_does_not_look_old():
+    async def run_scenario(world):
+        hub = world.hubs[0]  # Only its clock is right.
+        for machine in [*world.hubs[1:], *world.sites]:
+            machine.clock_offset = -OFFSET_SECONDS
+        await asyncio.sleep(30)
+        await world.save_segments(1)
+        for machine in world.machines.values():
+            machine.clock_offset = 0.0
+        await asyncio.sleep(120)
+        older_than_a_day = SegmentFilter(until=hub.node.environment.get_wall_time() - 86_400)
+        page = await world.create_channel(hub).call(ListSegments(filter=older_than_a_day, may_omit_uncertain=True))
+        assert not page.segments
+
+    run_script(run_scenario)

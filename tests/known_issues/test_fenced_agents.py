@@ -14,9 +14,7 @@ def test_offline_fence_survives_the_loss_of_the_site_disk(world):
     world.advance_time(7)
     world.partition_machines([world.site])
     world.open_agent()
-    world.site.replace_disk()
-    world.network.dropped_pairs.clear()
-    world.site.start()
+    world.reconnect_wiped_site()
     with pytest.raises(AgentFencedError):
         next(agent.pull())
 

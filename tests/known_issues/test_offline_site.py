@@ -2,6 +2,7 @@
 
 import pytest
 
+from replayhub.catalog.settings import SiteAccess
 from replayhub.errors import UnavailableError
 from tests.harness import create_arrays
 
@@ -52,7 +53,16 @@ def test_offline_rejection_survives_the_loss_of_the_site_disk_and_the_process(wo
     world.advance_time(7)
     world.partition_machines([world.site])
     agent.reject(rejected_id, "invalid")
-    world.site.replace_disk()
-    world.network.dropped_pairs.clear()
-    world.site.start()
+    world.reconnect_wiped_site()
     assert [segment.id for segment in world.open_agent().pull()] == [kept_id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: hubs refuse a suspended site's rollback check")
+def test_suspended_site_delivers_its_cached_segments_after_a_restart(world):
+    segment_ids = world.add_segments(1)
+    list(world.open_agent("prefetcher").pull())
+    world.publish_setting(world.hubs[0], SiteAccess(name=world.site.name, state="suspended"))
+    world.advance_time(7)
+    restart_site(world)
+    world.advance_time(30)
+    assert [segment.id for segment in world.open_agent().pull()] == segment_ids

@@ -12,7 +12,5 @@ def test_own_repeat_is_not_delivered_after_the_loss_of_the_site_disk_and_the_pro
     world.advance_time(7)
     world.partition_machines([world.site])
     agent.publish(arrays, "liver")
-    world.site.replace_disk()
-    world.network.dropped_pairs.clear()
-    world.site.start()
+    world.reconnect_wiped_site()
     assert not list(world.open_agent().pull())

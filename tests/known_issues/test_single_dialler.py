@@ -3,7 +3,9 @@
 import pytest
 
 from replayhub.errors import UnavailableError
+from replayhub.transport.messages.status import ListSegments
 from tests.simulation import test_one_way_links
+from tests.simulation.test_rollback_witnesses import restart_machines
 from tests.simulation.test_unconfirmed_hubs import add_hub
 
 
@@ -24,3 +26,15 @@ def test_prune_takes_effect_if_one_of_three_hubs_can_dial_and_a_fourth_has_not_s
     world.hubs[:] = started_hubs
     world.advance_time(5)
     test_one_way_links.test_prune_reaches_every_connected_hub_after_a_restart(world, {0: [1, 2]})
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="X3: a starting hub syncs only with peers that it dials"
+)
+def test_restarted_hub_lists_although_only_its_peers_can_dial(world):
+    world.add_segments(1)
+    listener, *diallers = world.hubs
+    world.network.refused_pairs |= {(listener.name, hub.name) for hub in diallers}
+    restart_machines(world, [listener])
+    world.advance_time(60)
+    assert world.call_node(listener, ListSegments()).segments

@@ -55,9 +55,7 @@ def test_offline_rejection_survives_the_loss_of_the_site_disk(world):
     world.advance_time(7)
     world.partition_machines([world.site])
     agent.reject(rejected_id, "invalid")
-    world.site.replace_disk()
-    world.network.dropped_pairs.clear()
-    world.site.start()
+    world.reconnect_wiped_site()
     assert [segment.id for segment in agent.pull()] == [kept_id]
 
 

@@ -1,1 +1,0 @@
-"""Commands do what the manual says, or refuse with a reason."""
