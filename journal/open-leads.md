@@ -5,20 +5,24 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
 ## Hubs and caps
 
-- Hubs of earlier releases count as confirmed, so a [rolled-back survivor](bugs/rolled-back-survivor.md) may pass during an upgrade.
-- If an uncapped hub is removed as dead while the others get their first caps, its share may stay unlimited.
-- [RL2](bugs/rl2-dead-hub-beside-replacement.md) should also follow a dead removal by 0.1.0, which records no `peer_names`.
-- A rebuilt hub with a lower cap may refuse to start after a kill during its recovery. DH2's fix may cover that.
 - Unlisted replicas that the schemas refuse count towards no limit, so they can fill the transit space until they are pruned by ID.
+- A peer that still has an outdated, lower limit may make `_keeps_limit_of_any_peer` accept too low a cap. That should prune nothing.
+- A relayed cap vote shares one timeout of 3 s with its relay, so a stalled hub behind the relay may cost both votes.
+- A hub may keep serving an unreadable replica, as in [GC3](bugs/gc3-damaged-replica-served.md), if its disk has no space for a replacement.
+- On a full disk, `damaged.pending` may be written without its count. Two catalogs that could complete each other would then need the operator.
 
 ## The operator's commands
 
-- After a removal with `--abandon-last-copies`, every run of `prune --older-than` adds a permanent `PruneSelectors` setting.
 - `prune --site S --task A` also advises pruning that site's unlisted uploads of other tasks.
 - `prune` omits the IDs of uncertain time if `--expect-count` differs or hubs are absent. At a hub of an earlier release,
   it may call a segment uncertain that arrived between its two scans.
-- `hub import` may refuse a saved, unlisted segment that violates a later schema.
 - `ReplayhubSiteSilent` probably fires for a suspended site: a tester saw its `report_age_seconds` series.
+- `site add NAME` after an unused code of `site reissue --keep-cursors` should void the cursors, because it drops the trusted hashes.
+- `hub import` does not name a site that only the imported disk knows, and `prune --site` should refuse that name.
+- After a command that could not write `admin.toml.versions/`, a later one that can may choose a version that is no higher,
+  and does not read it back ([RA4](bugs/ra4-earlier-resume-beats-suspension.md)).
+- While a hub is down, one damaged catalog makes `verify` skip the replicas of all hubs.
+- `hub remove --dead --abandon-last-copies` does not say how many last copies it abandons.
 
 ## Sites and clients
 
@@ -26,6 +30,14 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - Behind a proxy that ignores `Range`, one interruption may end a pull whose download would complete, because repeated
   bytes [are no progress](bugs/ef2-pull-ignores-timeout.md).
 - Under a quota, the cache should never free space for the outbox.
+- Publishing a discarded segment again deletes its row in `unpruned_discards`. After a restart, a second discard may exit
+  with 0, although the first publication was sent.
+- A site that cannot list its outbox's records refuses a discard without a hold, so it may upload the segment before the retry.
+- An `AgentFencedError` from `publish` may not make the process remember its fence, unlike one from another call.
+- A retried sample is drawn again. During a partial outage, a prune or an add in an earlier stream shifts its ranks, so it may
+  load many more than `count` segments. Adds at the end alone did not show it.
+- A site indexes an imported add when it arrives, so it never maps those that it received before its upgrade
+  ([GO6](bugs/go6-import-repeats-learned-segments.md)).
 
 ## Seen, but not confirmed
 
@@ -36,25 +48,44 @@ Most of these were seen once, on an overloaded machine.
 - An injected I/O error on the catalog's log or `marker.next` gave a bare 500 once.
 - `audit` dates a prune by one hub's clock, which made it 14 days wrong with skewed clocks.
 - In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.
+- K34: in one run on emulated guests, `verify` took up to 62 s for 197 segments of 1 MB ([the run](black-box-check.md)).
+- Part of K50: a site's memory rose by 19 MB in one step of a one-hour [soak test](soak.md).
+- The Prometheus alert test failed once, for an unknown reason. So did [a test of lost segments](bugs/lost-segment-request-test.md).
+- After a hub joined under faults, two outboxes together saved only 1.5 segments a second for 40 s, and no upload failed.
+- Of 1,100 connections without a token, a node closed 347 instead of 76. Their timeout of 30 s may explain that.
+- A pull with 1,025 pairs of a task and a site gets 413, where a tester expected 400.
+- `outbox discard --task T` still advised checking the spelling after the prune that it had asked for, if T was never listed.
+- After the discard of a repeat, `outbox discard --all` keeps asking for a prune of the saved segment.
+- While the outbox's records cannot be listed, `status` and `doctor` advise `outbox list`, which is refused.
+- After an accepted loss of records, `status` showed 14 uncommitted segments and a prefetch backlog of 14, for 8 segments.
+- A sample with `timeout=20` raised after 30 s when two hubs were paused just as it began.
+- A site whose `data/cache` was deleted was not ready after 60 s while two of five hubs were down. It was probably recovering.
 
 ## Cases that no tester ran on real processes
 
 - The upgrade of a large 0.1.0 network at the top of its tolerance ([RK5](bugs/rk5-upgrade-prunes-tolerance.md)).
 - The limit of 10,000 discards, a power loss during `discard`, and real quotas.
 - SI1 in a partial partition, and whether SI7 delays the mirroring of cursors.
-- Injected I/O errors during a hub's migration, flapping links, and a hub that starts with an old member list.
-- A restore from a backup that predates a renewal of credentials.
+- Injected I/O errors during a hub's migration, and a hub that starts with an old member list.
 - The second prune of EH7, and the partition of RL3.
 - Alerts other than `NodeNotReady`, `SiteSilent` and `OutboxStalled`, and those three beyond `pending`.
-- Several documented limits at their boundaries, including a hub's request limits.
-- The census with a large catalog.
+- The limits of 100,000 outbox entries and of 48 requests at a hub, and a few other sizes and timeouts, at their boundaries.
+- A real proxy that removes headers, skewed clocks under load, and [CL17](bugs/cl17-publish-ignores-timeout.md) on a slow link.
+- A salvage of 2 million records, one beside a hub of an earlier release, and a hub's removal after the damage.
+- A kill during a discard, and the reserve on ZFS.
+- [GC6](bugs/gc6-old-state-copies-hide-rollback.md) with mixed releases, and K4's first limit with a silent hub.
+- The census, a hub's start and convergence with a catalog of full size.
 - An independent retest of the fixes for AC5, CN11, CN13, CO3, CO6, DH1 to DH3, DO1, DO7 to DO12, HI3, K11, K14, K21, K22,
   K33a, K33b, K33e, K44, OT4, OT11, RC3, RH5, RL1, RL2, RM1, RS2, RS5, SI3, SI4, SI12, the restart storm, forged reports
-  and damaged `owner` files, or of any fix for an ID that begins with EO, FC or FH.
+  and damaged `owner` files, or of any fix for an ID that begins with EO, FC or FH. Nor the latest fixes for DO3, K33d, K41, RC1,
+  RS3 and owner inference.
 
-## Gaps in the simulator's checks
+## Gaps in the tests
 
 - Few random seeds prune: with K3's rule restored, 35 capped seeds passed, of which 5 pruned. A scripted test catches that rule.
 - After a hub's rollback that only some peers can reveal, the oracle exempts that hub from P3 and P5 (K7), and no further
   disk is lost, until its rollback check ends.
 - A simulated power loss keeps modification times that were not synced.
+- RM2's test fails if the cap overrun is disabled, but passed on the source from before that fix.
+- `test_unlistable_outbox.py` replaces `read_metadata`, so it does not cover the error of a real directory.
+- No test covers a saved segment that reverts to `queued` for a client that sends no `receipt_ids` ([CL10](bugs/cl10-repeat-reverts-saved.md)).

@@ -1,4 +1,4 @@
-# A disk failure ended a node with a traceback
+# GC5: a disk failure ended a node with a traceback
 
 - **Found by** model testers, on real processes: a damaged catalog with 100 kB of free space, and an injected I/O error on
   the catalog's log or `marker.next` (GC5).

@@ -1,6 +1,6 @@
 # K33d: a large segment needed spare threads
 
-- **Found by** a model in an earlier round.
+- **Found by** a model.
 - **Symptom:** a process that could not start a thread got a `PanicException` for a segment of 4 MiB or more.
 - **Cause:** blake3 panics if it cannot build its thread pool.
 - **Fix:** the hash then uses the calling thread.

@@ -1,6 +1,6 @@
 # K41: saving a buffer needed over five times its size
 
-- **Found by** a model in an earlier round.
+- **Found by** a model.
 - **Symptom:** the peak memory of `torch.save(buffer.state_dict())`.
 - **Cause:** pickle protocol 2 has no opcode for `bytes`. It keeps a Latin-1 copy of each, and writes that as UTF-8.
 - **Fix:** version 2 of the state holds base64 text, in chunks of 256 KiB.

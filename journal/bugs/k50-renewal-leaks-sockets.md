@@ -6,4 +6,6 @@
 - **Fix:** a subclass overrides that method, and closes the socket.
 - **Test:** `test_certificate_reload_leaks_no_socket` in `tests/transport/test_server.py`.
 - **Cost:** it overrides a private method of Granian 3.0.
-- **Not examined:** the growth of cursors with hub restarts, and the one rise of a site's memory.
+- **Open:** a cursor names the stream of each hub process whose adds it covers, even once they are pruned. In the simulator,
+  five more restarts took one from 36 to 100 characters. No fix was attempted. `tests/known_issues/test_resource_limits.py` shows it.
+  The one rise of a site's memory is an [open lead](../open-leads.md).
