@@ -77,8 +77,8 @@ Most of these were seen once, on an overloaded machine.
 - The census, a hub's start and convergence with a catalog of full size.
 - An independent retest of the fixes for AC5, CN11, CN13, CO3, CO6, DH1 to DH3, DO1, DO7 to DO12, HI3, K11, K14, K21, K22,
   K33a, K33b, K33e, K44, OT4, OT11, RC3, RH5, RL1, RL2, RM1, RS2, RS5, SI3, SI4, SI12, the restart storm, forged reports
-  and damaged `owner` files, or of any fix for an ID that begins with EO, FC or FH. Nor the latest fixes for DO3, K33d, K41, RC1,
-  RS3 and owner inference.
+  and damaged `owner` files, or of any fix for an ID that begins with EO, FC or FH.
+- The latest fixes for DO3, K33d, K41, RC1, RS3 and owner inference.
 
 ## Gaps in the tests
 
