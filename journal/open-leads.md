@@ -88,4 +88,3 @@ Most of these were seen once, on an overloaded machine.
 - A simulated power loss keeps modification times that were not synced.
 - RM2's test fails if the cap overrun is disabled, but passed on the source from before that fix.
 - `test_unlistable_outbox.py` replaces `read_metadata`, so it does not cover the error of a real directory.
-- No test covers a saved segment that reverts to `queued` for a client that sends no `receipt_ids` ([CL10](bugs/cl10-repeat-reverts-saved.md)).

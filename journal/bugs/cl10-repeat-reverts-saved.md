@@ -11,3 +11,5 @@
   commit, and a row until the segment is pruned. Two optional protocol fields.
 - **Limit:** while no hub can save, a site cannot tell a redundant repeat from the only intact copy. So the repeat itself
   is `queued`, needs durable space, and delays its agent's `flush`.
+- **Open:** a request without `receipt_ids` names no publication, so it still gets the latest one's status.
+  `tests/known_issues/test_own_repeats.py` shows it.
