@@ -10,6 +10,9 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - A relayed cap vote shares one timeout of 3 s with its relay, so a stalled hub behind the relay may cost both votes.
 - A hub may keep serving an unreadable replica, as in [GC3](bugs/gc3-damaged-replica-served.md), if its disk has no space for a replacement.
 - On a full disk, `damaged.pending` may be written without its count. Two catalogs that could complete each other would then need the operator.
+- A hub that is killed in `copy_for_salvage` keeps a partial `damaged.db`. Its next start should write the whole copy to
+  `damaged-later.db`, which no salvage reads, and lose the commit count.
+- If copying one site's report always fails, `copy_reports` never reaches the sites after it.
 
 ## The operator's commands
 
@@ -33,6 +36,8 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - Publishing a discarded segment again deletes its row in `unpruned_discards`. After a restart, a second discard may exit
   with 0, although the first publication was sent.
 - A site that cannot list its outbox's records refuses a discard without a hold, so it may upload the segment before the retry.
+- `outbox discard --agent` may miss a segment of which one publication has a record and another has none.
+- One `agent remove` can record 17 creation IDs, and a report has space for 8, so those of earlier agents of that name are dropped.
 - An `AgentFencedError` from `publish` may not make the process remember its fence, unlike one from another call.
 - A retried sample is drawn again. During a partial outage, a prune or an add in an earlier stream shifts its ranks, so it may
   load many more than `count` segments. Adds at the end alone did not show it.
@@ -72,6 +77,7 @@ Most of these were seen once, on an overloaded machine.
 - The limits of 100,000 outbox entries and of 48 requests at a hub, and a few other sizes and timeouts, at their boundaries.
 - A real proxy that removes headers, skewed clocks under load, and [CL17](bugs/cl17-publish-ignores-timeout.md) on a slow link.
 - A salvage of 2 million records, one beside a hub of an earlier release, and a hub's removal after the damage.
+- A damaged log on a full disk, and the bound of a cap overrun under load.
 - A kill during a discard, and the reserve on ZFS.
 - [GC6](bugs/gc6-old-state-copies-hide-rollback.md) with mixed releases, and K4's first limit with a silent hub.
 - The census, a hub's start and convergence with a catalog of full size.
@@ -86,5 +92,6 @@ Most of these were seen once, on an overloaded machine.
 - After a hub's rollback that only some peers can reveal, the oracle exempts that hub from P3 and P5 (K7), and no further
   disk is lost, until its rollback check ends.
 - A simulated power loss keeps modification times that were not synced.
+- `test_site_reports.py` passes if only `_informed_sessions` is broken, because a second trigger repeats the report.
 - RM2's test fails if the cap overrun is disabled, but passed on the source from before that fix.
 - `test_unlistable_outbox.py` replaces `read_metadata`, so it does not cover the error of a real directory.
