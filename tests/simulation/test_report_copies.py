@@ -1,9 +1,10 @@
 """A site's last report outlasts the hubs' disks while the site is down."""
 
+import msgspec
 import pytest
 
 from replayhub.transport.messages.admin import RemoveHub
-from replayhub.transport.messages.replication import GetSiteReport
+from replayhub.transport.messages.replication import CopySiteReport, GetSiteReport
 from replayhub.transport.messages.safety import DiscardOutbox
 from tests.harness import create_arrays
 from tests.harness.blocking_world import MIRROR_SECONDS
@@ -117,3 +118,44 @@ def test_restarted_hub_copies_a_later_report_of_the_same_version(world):
     hub.start()
     world.advance_time(20)
     assert get_report(world, hub).time == later.time
+
+
+def restart_hubs(world):
+    for hub in world.hubs:
+        hub.crash()
+        hub.start()
+        world.advance_time(20)
+
+
+def copy_stored_report(world, hub):
+    return world.run_coroutine(hub.node.reports.handle_copy(None, CopySiteReport(world.site.name)), hub)
+
+
+def write_stored_report(world, hub, copy, **changes):
+    """Replace the row of `hub` with `copy`, with `changes` to the report's fields. A restart loads it."""
+    data = msgspec.msgpack.encode(msgspec.msgpack.decode(copy.data) | changes)
+    world.run_coroutine(hub.node.database.execute("UPDATE site_reports SET time = ?, report = ?", copy.time, data), hub)
+
+
+def test_void_report_of_an_earlier_credential_does_not_replace_a_discard(world, monkeypatch):
+    world.rebuild_site()
+    world.advance_time(MIRROR_SECONDS)
+    earlier = copy_stored_report(world, world.hubs[0])
+    world.reissue_site_token()
+    world.rebuild_site()
+    discard_without_hubs(world, monkeypatch, [])
+    world.reissue_site_token()
+    write_stored_report(world, world.hubs[0], earlier, recovery_count=2**63 - 1)
+    restart_hubs(world)
+    assert all(get_report(world, hub, "reissued-again").discards for hub in world.hubs[1:])
+
+
+def test_report_without_histories_does_not_replace_one_of_the_same_version(world):
+    world.open_agent("learner")
+    world.advance_time(120)
+    world.site.crash()
+    later_time = get_report(world, world.hubs[0]).time + 1
+    copy = copy_stored_report(world, world.hubs[0])
+    write_stored_report(world, world.hubs[0], copy, histories={}, time=later_time)  # As a hub of 91a5c58 stores it.
+    restart_hubs(world)
+    assert all("learner" in get_report(world, hub).histories for hub in world.hubs)

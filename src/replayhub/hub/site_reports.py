@@ -53,6 +53,7 @@ class _Summary(NamedTuple):
     disk: DiskVersion
     learned: LearnedSets
     site_time: float | None
+    has_histories: bool
     agent_names: list[str]  # Of this report and all earlier ones, oldest first. So a forged report removes none.
     abandoned_adds: list[Add]
     abandoned_hub_names: list[str]
@@ -70,6 +71,7 @@ def _summarize_report(report: _StoredReport, time: float) -> _Summary:
         report.disk,
         LearnedSets(),
         report.time,
+        bool(report.histories),
         names,
         report.abandoned_adds,
         report.abandoned_hub_names,
@@ -140,15 +142,22 @@ class SiteReports:
             raise InvalidRequestError(f"The copy of the report of {site_name} is that of {report.status.name!r}.")
         async with self._locks.hold(site_name):
             if stored := self._summaries.get(site_name):
-                if self._get_order(_summarize_report(report, copy.time)) <= self._get_order(stored):
+                if not self._is_later(_summarize_report(report, copy.time), stored):
                     return
                 names = dict.fromkeys([*stored.agent_names, *report.known_agent_names])
                 report.known_agent_names = list(names)[:MAX_KNOWN_NAME_COUNT]
             await self._store_report(report, copy.time)
 
-    def _get_order(self, summary: _Summary) -> tuple[bool, tuple[int, int], float]:
-        """A site's status changes without a commit, so its own clock orders the reports of one version."""
-        return self._is_valid(summary), summary.version, summary.site_time or 0.0
+    def _is_later(self, copied: _Summary, stored: _Summary) -> bool:
+        # The version of a void report may be forged, or may have restarted with the next credential. So `stored` and
+        # its discards remain unless the hubs' clocks confirm the order.
+        if not self._is_valid(copied) and copied.root_hash != stored.root_hash and copied.time <= stored.time:
+            return False
+        return self._get_order(copied) > self._get_order(stored)
+
+    def _get_order(self, summary: _Summary) -> tuple[bool, tuple[int, int], bool, float]:
+        """Earlier releases drop `histories`. A status changes without a commit, so the site's clock breaks a tie."""
+        return self._is_valid(summary), summary.version, summary.has_histories, summary.site_time or 0.0
 
     async def _store_report(self, report: _StoredReport, time: float) -> None:
         summary = _summarize_report(report, time)
