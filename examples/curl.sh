@@ -19,10 +19,10 @@ post_json() { send_request "$1" -H 'Content-Type: application/json' -d "$2"; }
 # Publish. A segment is a safetensors file with a canonical header, padded to a multiple of 8 bytes. Its ID is its hash.
 header='{"__metadata__":{"format":"replayhub/1","task":"curl"},"action":{"dtype":"U8","shape":[16],"data_offsets":[0,16]}}'
 { printf '\x78\0\0\0\0\0\0\0%-120s' "$header"; head -c 16 /dev/urandom; } > "$work_directory/segment"  # 0x78 = 120
-segment_id=$(compute_hash "$work_directory/segment")
-send_request "segments/$segment_id?agent=$agent" -T "$work_directory/segment" > /dev/null
-status=$(post_json get-receipts "{\"ids\": [\"$segment_id\"], \"wait_seconds\": 30}" | jq -r '.[0]')
-echo "$status $segment_id"
+published_id=$(compute_hash "$work_directory/segment")
+send_request "segments/$published_id?agent=$agent" -T "$work_directory/segment" > /dev/null
+status=$(post_json get-receipts "{\"ids\": [\"$published_id\"], \"wait_seconds\": 30}" | jq -r '.[0]')
+echo "$status $published_id"
 
 # Pull. Opening a session fences any other process that uses the agent's name.
 session="\"agent\": \"$agent\", \"session\": \"$(cat /proc/sys/kernel/random/uuid)\""
@@ -48,4 +48,4 @@ while true; do
     batch_number=$(jq .next_batch_number <<< "$batch")
     post_json commit "{$session, \"batch_number\": $batch_number}" > /dev/null
 done
-[[ $status == saved ]] || { echo "Segment $segment_id is $status, not saved." >&2; exit 1; }
+[[ $status == saved ]] || { echo "Segment $published_id is $status, not saved." >&2; exit 1; }

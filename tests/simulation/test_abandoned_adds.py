@@ -106,3 +106,12 @@ def test_drain_by_the_first_release_needs_no_report(world):
     world.publish_setting(world.hubs[0], member)
     world.run_coroutine(world.wait_until(world.hubs[0].node.catalog.settings.list_removed_hub_names))
     assert list_abandoned(world).unreported_sites == []
+
+
+def test_sample_omits_an_abandoned_segment_without_a_cached_copy(world):
+    upload = abandon_segment(world)
+    world.run_coroutine(world.publish_segment(listed_upload := world.create_upload(1)))
+    world.advance_time(10)
+    world.site.node.cache.discard([upload.id])
+    samples = world.open_agent(timeout=10).create_reader().sample_segments(8)
+    assert {segment.id for segment in samples} == {listed_upload.id}

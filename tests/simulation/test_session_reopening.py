@@ -88,3 +88,26 @@ def test_rewind_to_now_waits_for_the_rollback_check(world):
     restart_site(world)
     with pytest.raises(UnavailableError):
         agent.rewind()
+
+
+REPLACED_LOAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="HM1: only the session records a load")
+
+
+@pytest.mark.parametrize("reopen_count", [0, pytest.param(1, marks=REPLACED_LOAD)])
+@pytest.mark.parametrize("is_rewind", [True, False])
+def test_offline_load_at_a_rolled_back_site_outlasts_its_process(world, is_rewind, reopen_count):
+    agent = world.open_agent()
+    initial_state = agent.state_dict()
+    world.site.take_backup()
+    for _ in range(3):
+        world.add_segments(1)
+        assert len(list(agent.pull())) == 1
+        agent.commit()
+    world.roll_back_site(offline_seconds=20)
+    agent = world.open_agent()
+    agent.rewind() if is_rewind else agent.load_state_dict(initial_state)
+    for _ in range(reopen_count):
+        world.open_agent()
+    assert not world.site.node.is_ready
+    world.advance_time(60)
+    assert len(list(world.open_agent().pull())) == 3

@@ -122,6 +122,12 @@ class CursorMerger:
     def _is_owner_later(self, cursor: Cursor, report: SiteReport) -> bool:
         return self._has_opened(cursor, report) and not _continues_fenced_session(cursor, report)
 
+    def _has_loaded(self, cursor: Cursor, report: SiteReport) -> bool:
+        """Return whether the rightful owner of `cursor` presented its own checkpoint before the rollback check."""
+        session = cursor.session
+        is_loaded = session is not None and session.continued_id is not None and not session.is_provisional
+        return is_loaded and self._is_owner_later(cursor, report)
+
     def _describes_predecessor(self, report: SiteReport, cursor: Cursor) -> bool:
         """Return whether this site has removed the agent that `report` lists under the name of `cursor`."""
         initial, history = self._initial_cursors.get(cursor.agent), report.histories.get(cursor.agent)
@@ -143,7 +149,7 @@ class CursorMerger:
                     removed_ids = rejections
                 rejections = {key: reason for key, reason in rejections.items() if key not in removed_ids}
                 cursor = replace(cursor, open_count=0)
-            if _has_later_commit(cursor, history):
+            if _has_later_commit(cursor, history) or self._has_loaded(cursor, report):
                 committed = cursor.committed
             else:
                 cursor = replace(cursor, committer_id=history.committer_id)

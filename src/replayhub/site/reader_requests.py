@@ -3,6 +3,7 @@
 from replayhub.errors import NotFoundError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.segment.header import MAX_HEADER_BYTES, decode_header
+from replayhub.site.abandoned_adds import AbandonedAdds
 from replayhub.site.cursors import CursorStore
 from replayhub.site.delivery import create_delivery
 from replayhub.site.lost_segments import LostSegments
@@ -17,18 +18,26 @@ from replayhub.transport.service import Principal
 
 class ReaderRequests:
     def __init__(
-        self, node: Node, outbox: Outbox, cursors: CursorStore, lost_segments: LostSegments, needs: AgentNeeds
+        self,
+        node: Node,
+        outbox: Outbox,
+        cursors: CursorStore,
+        lost_segments: LostSegments,
+        needs: AgentNeeds,
+        abandoned: AbandonedAdds,
     ) -> None:
         self._node = node
         self._outbox = outbox
         self._cursors = cursors
         self._lost_segments = lost_segments
         self._needs = needs
+        self._abandoned = abandoned
         self._sampler = SegmentSampler(node.catalog)
 
     async def handle_sample(self, _principal: Principal, request: SampleSegments) -> list[Delivery]:
         lost, cache = self._lost_segments, self._node.cache
         unreadable_ids = {key for key in lost.list_unavailable() if key in lost and key not in cache}
+        unreadable_ids.update(add.id for add in self._abandoned.adds if add.id not in cache)
         excluded_ids = unreadable_ids | self._get_rejected_ids(request.agent)
         # If all hubs are up, a failure is transient. If none is, replacements would restrict the sample to the cache.
         is_partial_outage = {link.is_up for link in self._node.links} == {False, True}

@@ -108,7 +108,9 @@ class Site(Node):
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
-        reader_requests = ReaderRequests(self, self.outbox, self.cursors, self.lost_segments, self._needs)
+        reader_requests = ReaderRequests(
+            self, self.outbox, self.cursors, self.lost_segments, self._needs, self.reporter.abandoned
+        )
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self.handle_corruption_report),
