@@ -8,6 +8,8 @@
   name. A move goes only to a hub that every visible holder reaches.
 - **Tests:** `tests/simulation/test_cap_prunes.py`: `test_ring_of_hubs_adopts_its_first_limit_and_keeps_saving` and
   `test_voter_that_two_hubs_relay_counts_once`.
+  `tests/network/test_partial_partitions.py` had relied on the surplus copy. It now cuts the link after the save to get three
+  copies, and also checks that a save during the cut gets none.
 - **Cost:** optional fields in three hub requests and their responses. While an excess awaits a majority, a hub probes every 5 s.
 
 ## Still open

@@ -1,4 +1,5 @@
 import contextlib
+import json
 import os
 import pickle
 import re
@@ -9,6 +10,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from blake3 import blake3
 
 from replayhub.learning.tasks import TASKS
 from tests.harness import get_sorted_ids, publish_saved, pull_segments, wait_until
@@ -72,19 +74,39 @@ def test_curl_exchanges_segments_with_a_python_agent(start_network, tmp_path):
     assert get_sorted_ids(pull_segments(agent, 2)) == sorted(re.findall(r"saved (\w+)", "".join(outputs)))
 
 
-@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
-@pytest.mark.parametrize(("status", "lost_count", "exit_code"), [("saved", 0, 0), ("queued", 0, 1), ("saved", 1, 1)])
-def test_curl_fails_unless_it_saved_and_pulled_everything(tmp_path, monkeypatch, status, lost_count, exit_code):
-    (kit_path := tmp_path / "agent.toml").write_text('token = "-"\nca_certificate = "-"\nurls = {site = "site"}\n')
-    (mock_path := tmp_path / "curl").write_text(
-        f"""#!/bin/sh
+def mock_curl(directory, monkeypatch, status, lost_count=0, pulled_ids=()):
+    """Put a `curl` on the path that answers like a site, and return a kit. Each pulled segment is an empty file."""
+    (kit_path := directory / "agent.toml").write_text('token = "-"\nca_certificate = "-"\nurls = {site = "site"}\n')
+    deliveries = json.dumps([{"segment": {"id": segment_id}} for segment_id in pulled_ids])
+    fields = f'"is_finished": true, "lost_count": {lost_count}, "next_batch_number": 2'
+    (mock_path := directory / "curl").write_text(
+        f"""#!/bin/bash
         case "$*" in
             */get-receipts*) echo '["{status}"]';;
-            */pull*) echo '{{"deliveries": [], "is_finished": true, "lost_count": {lost_count}}}';;
+            *" -o "*) touch "${{@: -1}}";;
+            */pull*'"batch_number": 1'*) echo '{{"deliveries": {deliveries}, {fields}}}';;
+            */pull*) echo '{{"deliveries": [], {fields}}}';;
         esac
         """
     )
     mock_path.chmod(0o755)
-    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    monkeypatch.setenv("PATH", f"{directory}:{os.environ['PATH']}")
+    return kit_path
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+@pytest.mark.parametrize(("status", "lost_count", "exit_code"), [("saved", 0, 0), ("queued", 0, 1), ("saved", 1, 1)])
+def test_curl_fails_unless_it_saved_and_pulled_everything(tmp_path, monkeypatch, status, lost_count, exit_code):
+    kit_path = mock_curl(tmp_path, monkeypatch, status, lost_count)
     with pytest.raises(subprocess.CalledProcessError) if exit_code else contextlib.nullcontext():
         assert run_example("curl.sh", kit_path, "shell", tmp_path / "pulled").startswith("saved")
+
+
+@pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")
+def test_curl_names_its_own_segment_as_unsaved(tmp_path, monkeypatch, capfd):
+    kit_path = mock_curl(tmp_path, monkeypatch, "queued", pulled_ids=[blake3(b"").hexdigest()])
+    with pytest.raises(subprocess.CalledProcessError) as raised:
+        run_example("curl.sh", kit_path, "shell", tmp_path / "pulled")
+    _, published_id, action, _ = raised.value.stdout.split()
+    assert action == "pulled"
+    assert f"Segment {published_id} is queued" in capfd.readouterr().err

@@ -34,9 +34,13 @@ def record_publication(arrays: Mapping[Any, Any], segment_id: str) -> None:
     for _, column in flatten_columns(arrays):
         owner = column.base if isinstance(column.base, np.ndarray) else column
         if (row_masks := _publications.get(id(owner))) is not None and column.ndim and column.size:
+            row_bytes = owner.nbytes // len(owner)
             offsets = column.ctypes.data - owner.ctypes.data + np.arange(len(column)) * column.strides[0]
+            for size, stride in zip(column.shape[1:], column.strides[1:], strict=True):
+                if abs(stride) >= row_bytes:  # This axis spans rows of `owner`, as that of a sequence does.
+                    offsets = np.add.outer(offsets, np.arange(size) * stride)
             row_mask = row_masks.setdefault(segment_id, np.zeros(len(owner), bool))
-            row_mask[offsets // (owner.nbytes // len(owner))] = True
+            row_mask[offsets // row_bytes] = True
 
 
 def find_source_id(columns: Iterable[NDArray[Any]]) -> str | None:
