@@ -1,6 +1,7 @@
 """The catalogs of several hubs are damaged at once."""
 
 import contextlib
+import shutil
 import sqlite3
 
 import pytest
@@ -144,6 +145,51 @@ def test_hubs_salvage_the_commits_after_a_damaged_log_frame(running_network, off
     start_hubs(network)
 
     check_catalogs(network, ids.values())
+
+
+def test_second_log_salvage_ignores_the_frames_that_the_first_one_dropped(start_network):
+    network = start_network(2, 1)
+    agent, ids = network.open_agent("writer"), []
+    for segment_count in (20, 1):
+        ids += [publish_saved(agent, task=f"task-{len(ids) + index}")[0] for index in range(segment_count)]
+        network.wait_until_settled(ids)
+        wait_until(lambda: not list(network.directory.glob("*/data/damaged.pending")))
+        for hub in network.hubs:
+            hub.kill()
+        for hub in network.hubs:
+            damage_database(hub.data_path / "catalog.db-wal", find_frame_checksum(hub, ids[-segment_count]))
+        start_hubs(network)
+        for hub in network.hubs:
+            hub.wait_until_ready()
+        network.wait_until_listed(sorted(ids))
+
+
+def find_frame_checksum(hub, segment_id):
+    """Return the offset of the checksum of the first log frame that contains `segment_id`."""
+    offset = (hub.data_path / "catalog.db-wal").read_bytes().index(bytes.fromhex(segment_id))
+    return offset - (offset - WAL_HEADER_BYTES) % FRAME_BYTES + 20
+
+
+@pytest.mark.parametrize("is_identity_restored", [True, False])
+def test_later_log_is_deleted_only_after_a_complete_restore(stopped_network, tmp_path, is_identity_restored):
+    network, ids = stopped_network
+    for index, hub in enumerate(network.hubs):
+        shutil.copytree(hub.data_path, tmp_path / f"backup-{index}")
+    for is_killed in (False, True):
+        start_hubs(network)
+        check_catalogs(network, ids.values())
+        for hub in network.hubs:
+            hub.kill() if is_killed else hub.stop()
+    ignore = shutil.ignore_patterns(*([] if is_identity_restored else ["identity"]))
+    for index, hub in enumerate(network.hubs):
+        shutil.copytree(tmp_path / f"backup-{index}", hub.data_path, ignore=ignore, dirs_exist_ok=True)
+    start_hubs(network)
+
+    if is_identity_restored:
+        check_catalogs(network, ids.values())
+        assert not list(network.directory.glob("*/data/damaged.db"))
+    else:
+        wait_until(lambda: all((hub.data_path / "damaged.db-wal").exists() for hub in network.hubs))
 
 
 def test_hubs_without_their_logs_wait_for_the_operator(running_network):

@@ -1,6 +1,7 @@
 """The marker tells a file-level restore from a change of metadata, with real tools."""
 
 import contextlib
+import os
 import struct
 import subprocess
 import time
@@ -73,3 +74,24 @@ def test_version_1_marker_is_evaluated_and_replaced(tmp_path, command, is_stale)
         directory.marker.record_commit(LATEST_COUNT)
         run_shell(tmp_path, METADATA_CHANGES[0])
         assert not directory.marker.is_stale(LATEST_COUNT)
+
+
+def test_power_loss_does_not_bring_back_the_count_of_a_replaced_database(tmp_path, monkeypatch):
+    identity_path, fsync = tmp_path / "data/identity", os.fsync
+    with open_directory(tmp_path) as directory:
+        directory.marker.record_commit(100)
+    synced_contents = [identity_path.read_bytes()]
+
+    def record_fsync(descriptor):
+        fsync(descriptor)
+        if os.path.samestat(os.fstat(descriptor), identity_path.stat()):
+            synced_contents.append(identity_path.read_bytes())
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    with open_directory(tmp_path) as directory:
+        directory.marker.mark_stale()
+        directory.marker.record_commit(1)
+    identity_path.write_bytes(synced_contents[-1])
+
+    with open_directory(tmp_path) as directory:
+        assert directory.marker.read_verified_commit_count() == 1

@@ -10,8 +10,9 @@ import apsw
 import msgspec
 
 from replayhub.catalog import rows
-from replayhub.catalog.database import DatabaseDamagedError, Reader
+from replayhub.catalog.database import COMMIT_COUNT_QUERY, DatabaseDamagedError, Reader
 from replayhub.catalog.integrity import enable_table_checksums, matches_table_checksum
+from replayhub.catalog.page_checksums import VFS_NAME, matches_file_checksum
 
 # A damaged row can have columns of any type, and a damaged schema any bytes.
 _READ_ERRORS = (apsw.Error, DatabaseDamagedError, msgspec.DecodeError, TypeError, ValueError)
@@ -56,7 +57,7 @@ def read_streams(path: Path, owner: str, last_commit_count: int | None) -> Damag
         if reader.get_value("owner", str) == owner and matches_table_checksum(connection, "streams", "true"):
             stream_rows = reader.query("SELECT number, id, stored_head, effective_head FROM streams")
             # SQLite silently drops a write-ahead log from its first damaged frame on.
-            commit_count = connection.execute("SELECT value FROM node_state WHERE key = 'commit_count'").get
+            commit_count = connection.execute(COMMIT_COUNT_QUERY).get
             is_latest = last_commit_count is not None and commit_count >= last_commit_count
             disk = reader.get_value("disk", _DiskIdentity)
             is_complete = is_latest and disk is not None and not disk.is_recovering
@@ -68,6 +69,15 @@ def read_text_value(path: Path, key: str) -> str | None:
     """Return an unverified value of `node_state`, or None if it is unreadable."""
     with contextlib.suppress(*_READ_ERRORS), _open_unchanged(path) as connection:
         return Reader(connection, _raise_damage).get_value(key, str)
+    return None
+
+
+def read_checkpointed_commit_count(path: Path, owner: str) -> int | None:
+    """Return the commit count of a database file without its write-ahead log, if it is intact and names `owner`."""
+    uri, flags = f"{path.absolute().as_uri()}?immutable=1", apsw.SQLITE_OPEN_READONLY | apsw.SQLITE_OPEN_URI
+    with contextlib.suppress(*_READ_ERRORS), contextlib.closing(apsw.Connection(uri, flags, VFS_NAME)) as connection:
+        if Reader(connection, _raise_damage).get_value("owner", str) == owner and matches_file_checksum(connection):
+            return int(connection.execute(COMMIT_COUNT_QUERY).get)
     return None
 
 

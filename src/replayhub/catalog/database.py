@@ -9,6 +9,7 @@ performs all writes and checkpoints, and no read transaction spans a network wai
 
 import asyncio
 import contextlib
+import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
@@ -17,7 +18,14 @@ import apsw
 import msgspec
 
 from replayhub.catalog.integrity import enable_table_checksums, maintain_table_checksum, read_file_epoch
-from replayhub.catalog.page_checksums import PAGE_BYTES, matches_file_checksum, open_connection, verify_pages_on_disk
+from replayhub.catalog.page_checksums import (
+    FRAME_BYTES,
+    PAGE_BYTES,
+    WAL_HEADER_BYTES,
+    matches_file_checksum,
+    open_connection,
+    verify_pages_on_disk,
+)
 from replayhub.concurrency import BlockingRunner, Signal, TimedRunner, defer_cancellation
 from replayhub.errors import ConfigurationError, ReplayHubError, StorageFullError, UnavailableError
 
@@ -31,7 +39,7 @@ PAGE_CACHE_KIB = 16_384
 ID_IN_LIST = "id IN (SELECT unhex(value) FROM json_each(?))"  # Its parameter is `encode_list(segment_ids)`.
 
 _SCHEMA = "CREATE TABLE IF NOT EXISTS node_state (key TEXT PRIMARY KEY, value NOT NULL) WITHOUT ROWID"
-_COMMIT_COUNT_QUERY = "SELECT value FROM node_state WHERE key = 'commit_count'"
+COMMIT_COUNT_QUERY = "SELECT value FROM node_state WHERE key = 'commit_count'"
 _DAMAGE_ERRORS = (apsw.CorruptError, apsw.NotADBError)
 
 
@@ -39,7 +47,11 @@ class DatabaseDamagedError(Exception):
     """The database cannot be repaired row by row. The node must stop, quarantine the file and recover."""
 
 
-class OutdatedLogError(DatabaseDamagedError):
+class MismatchedLogError(DatabaseDamagedError):
+    """The write-ahead log does not continue the database file."""
+
+
+class OutdatedLogError(MismatchedLogError):
     """The write-ahead log precedes a checkpoint that the database file contains."""
 
 
@@ -142,7 +154,7 @@ class Database(Reader):
             )
         self._check_files_match()
         # Before the first write, which overwrites the frames that SQLite has dropped.
-        commit_count = (version and self._writer.execute(_COMMIT_COUNT_QUERY).get) or 0
+        commit_count = (version and self._writer.execute(COMMIT_COUNT_QUERY).get) or 0
         if commit_count < min_commit_count:
             raise MissingCommitsError(f"{path} has only {commit_count} of its {min_commit_count} commits")
         self._writer.pragma("journal_mode", "wal")
@@ -160,7 +172,7 @@ class Database(Reader):
     def _check_files_match(self) -> None:
         epoch = self._writer.pragma("application_id")
         if epoch - self._file_epoch not in {0, 1, 2}:
-            error_type = OutdatedLogError if epoch < self._file_epoch else DatabaseDamagedError
+            error_type = OutdatedLogError if epoch < self._file_epoch else MismatchedLogError
             raise error_type("the database file and its write-ahead log are from different times")
         _, frame_count, _ = self._writer.execute("PRAGMA wal_checkpoint(NOOP)").get
         if frame_count > 0 and epoch != self._file_epoch + 1:
@@ -168,6 +180,17 @@ class Database(Reader):
             self._file_epoch = epoch - 2
         elif not matches_file_checksum(self._writer):
             raise DatabaseDamagedError("pages of the database file are lost, altered or from different times")
+
+    def truncate_dropped_frames(self) -> None:
+        """Delete the WAL's frames after its last valid commit. Call it only before `run`.
+
+        SQLite never reads them, and overwrites them. But they keep the current salt, so a later salvage would apply
+        them over newer pages. The next commit syncs the WAL's size.
+        """
+        _, frame_count, _ = self._writer.execute("PRAGMA wal_checkpoint(NOOP)").get
+        log_path, valid_bytes = Path(self._writer.filename_wal), WAL_HEADER_BYTES + frame_count * FRAME_BYTES
+        if frame_count >= 0 and log_path.stat().st_size > valid_bytes:
+            os.truncate(log_path, valid_bytes)
 
     def create_tables(self, schema: str) -> None:
         """Apply an idempotent `schema`. Call it only before `run`."""

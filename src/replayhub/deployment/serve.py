@@ -22,8 +22,8 @@ import apsw
 import uvloop
 from pyreqwest.client import Client
 
-from replayhub.catalog.damaged_catalog import read_text_value
-from replayhub.catalog.database import Database, DatabaseDamagedError, MissingCommitsError
+from replayhub.catalog.damaged_catalog import read_checkpointed_commit_count, read_text_value
+from replayhub.catalog.database import Database, DatabaseDamagedError, MismatchedLogError, MissingCommitsError
 from replayhub.catalog.settings import HubMember, Settings
 from replayhub.concurrency import repeat_forever, run_in_thread
 from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
@@ -270,12 +270,28 @@ class _NodeProcess:
         expected_count = (self._ownership.is_hub and path.stat().st_size and marker.read_verified_commit_count()) or 0
         try:
             return open_database(min_commit_count=expected_count)
+        except MismatchedLogError:
+            if not self._is_restored_database_complete():
+                raise
+            # The log continues a file that the restore has overwritten. Without it, the directory equals the backup.
+            logger.warning("Deleting %s-wal, which does not belong to the restored catalog.", path)
+            Path(f"{path}-wal").unlink(missing_ok=True)
+            return open_database()
         except MissingCommitsError as error:
             logger.error("The catalog or its write-ahead log is damaged or outdated: %s.", error)
         if read_text_value(path, "owner") in {None, self._ownership.owner}:  # The caller refuses any other database.
             self._damaged_database.copy_for_salvage(path, expected_count)
             marker.mark_stale()  # A restart before the first commit must not copy the overwritten log.
         return open_database()
+
+    def _is_restored_database_complete(self) -> bool:
+        """Return whether a hub's directory is a copy whose database file alone has the count in `identity`."""
+        data, ownership = self._data, self._ownership
+        return (
+            ownership.is_hub
+            and data.marker.read_verified_commit_count() is None
+            and read_checkpointed_commit_count(data.database_path, ownership.owner) == data.marker.read_commit_count()
+        )
 
     @contextlib.contextmanager
     def _open_environment(self) -> Iterator[Environment]:
@@ -290,12 +306,15 @@ class _NodeProcess:
         with contextlib.closing(self._open_database()) as database:
             self._ownership.check_database(database)
             restore_quarantined_files(durable_volume, None if self._ownership.is_hub else read_unsaved_sizes(database))
+            is_disk_stale = data.marker.is_stale(database.commit_count)
+            if is_disk_stale and self._ownership.is_hub:  # This includes every start that follows `copy_for_salvage`.
+                database.truncate_dropped_frames()
             yield Environment(
                 database=database,
                 durable_volume=durable_volume,
                 cache_volume=cache_volume,
                 get_catalog_free_bytes=data.get_free_bytes,
-                is_disk_stale=data.marker.is_stale(database.commit_count),
+                is_disk_stale=is_disk_stale,
                 run_blocking=run_in_thread,
                 create_channel=self._dialer.create_channel,
                 signer=IssuerSigner(self._directory),

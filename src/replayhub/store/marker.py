@@ -93,6 +93,8 @@ class Marker:
         """
         self._unmarked_commit_count = commit_count
         try:
+            if self._replacement_time == -math.inf:
+                self._sync_lowered_count(commit_count)
             if time.monotonic() - self._replacement_time > REPLACEMENT_INTERVAL_SECONDS:
                 self._replace_marker(commit_count)
             os.pwrite(self._identity_descriptor, _NUMBER.pack(commit_count), 0)
@@ -100,6 +102,12 @@ class Marker:
             # Other checks report a deleted directory and a lack of descriptors.
             if error.errno not in {errno.ENOSPC, errno.EDQUOT, errno.ENOENT, errno.EMFILE, errno.ENFILE}:
                 raise
+
+    def _sync_lowered_count(self, commit_count: int) -> None:
+        """Remove a replaced database's higher count from `identity`. Beside a valid marker, it means lost commits."""
+        if self.read_commit_count() > commit_count:  # An unconditional write would invalidate a marker of version 1.
+            os.pwrite(self._identity_descriptor, _NUMBER.pack(commit_count), 0)
+        os.fsync(self._identity_descriptor)
 
     def _replace_marker(self, commit_count: int) -> None:
         next_path = self._path.with_suffix(".next")
