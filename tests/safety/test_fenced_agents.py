@@ -128,3 +128,22 @@ def test_restores_of_a_backup_with_a_provisional_session_do_not_fence_the_owner(
     for _ in range(2):
         world.rebuild_site(backup)
         agent.commit()
+
+
+def test_restore_from_before_a_reissue_and_rebuild_does_not_fence_the_owner(world):
+    world.rebuild_site()
+    world.advance_time(MIRROR_SECONDS)
+    world.partition_machines([world.site])
+    world.site.crash()
+    world.site.start()
+    world.run_coroutine(world.wait_until(lambda: world.site.node))
+    world.open_agent()
+    world.site.take_backup()
+    backup = world.site.backup
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    world.reissue_site_token()
+    world.rebuild_site()
+    agent = world.open_agent()
+    world.rebuild_site(backup)
+    agent.commit()

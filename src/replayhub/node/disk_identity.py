@@ -70,7 +70,11 @@ class DiskIdentity:
 
     def has_replaced_disk(self) -> bool:
         """Return whether a hub has shown a generation with which no process of this disk started."""
-        return not {start.generation for start in self._state.starts}.issuperset(self._state.superseded_generations)
+        return not all(map(self.has_started_with, self._state.superseded_generations))
+
+    def has_started_with(self, generation: int) -> bool:
+        """Return whether a process, this one included, found `generation` on this disk at its start."""
+        return any(start.generation == generation for start in self._state.starts)
 
     def get_version(self) -> DiskVersion:
         return self._create_version(self._incarnation, self._database.commit_count)

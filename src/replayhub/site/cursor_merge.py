@@ -113,6 +113,8 @@ class CursorMerger:
         history = report.histories.get(cursor.agent)
         if history is None or report.recovery_count != self._disk.recovery_count:
             return False
+        if not self._disk.has_started_with(report.disk.generation):  # A rebuild can repeat this disk's count.
+            return False
         reported_ids = {history.owner_id, *history.fenced_ids}
         is_full = len(history.fenced_ids) == MAX_FENCED_SESSION_COUNT
         if cursor.owner_id in reported_ids or (is_full and reported_ids.isdisjoint(cursor.fenced_session_ids)):
