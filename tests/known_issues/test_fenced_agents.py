@@ -47,3 +47,19 @@ def test_checkpoint_from_before_a_reissue_restores_no_rejections_after_a_removal
     world.call_node(world.site, RemoveAgent("learner"))
     (successor := world.open_agent()).load_state_dict(checkpoint)
     assert [segment.id for segment in successor.pull()] == [segment_id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="JS5: the report no longer names the replaced session")
+def test_load_by_a_long_replaced_process_at_a_rolled_back_site_undoes_no_commit(world):
+    replaced_agent = world.open_agent()
+    initial_state = replaced_agent.state_dict()
+    world.site.take_backup()
+    for _ in range(17):
+        owner = world.open_agent()
+    world.add_segments(2)
+    list(owner.pull())
+    owner.commit()
+    world.roll_back_site(offline_seconds=20)
+    replaced_agent.load_state_dict(initial_state)
+    world.advance_time(60)
+    assert not list(world.open_agent().pull())
