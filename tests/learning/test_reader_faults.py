@@ -166,6 +166,10 @@ def test_sample_replaces_segments_whose_hubs_are_down_unless_no_others_remain(wo
         reader.sample_segments(1)
     for hub in holders:
         hub.start()
+    # The hubs return during this call. Until the site reaches all, it replaces a segment whose read has failed.
+    sampled_ids = [segment.id for segment in reader.sample_segments(30)]
+    assert len(sampled_ids) == 30 and set(sampled_ids) <= unavailable_ids
+    world.run_coroutine(world.wait_until(lambda: all(link.is_up for link in world.site.node.links)))
     assert {segment.id for segment in reader.sample_segments(30)} == unavailable_ids
 
 
