@@ -7,7 +7,7 @@ import pytest
 from replayhub.catalog.settings import CapConsent, HubMember
 from replayhub.errors import NotFoundError
 from replayhub.hub.prune_quorum import PruneQuorum
-from tests.harness.caps import add_hub, get_limit, remove_dead_hub
+from tests.harness.caps import SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import run_script
 from tests.simulation.operator import SimulatedOperator
 from tests.simulation.test_cap_prunes import save_task
@@ -33,6 +33,21 @@ def test_lower_caps_do_not_count_a_dead_hub_beside_its_replacement(abandon_last_
         assert get_limit(world.hubs[0]) == 67_500
 
     run_script(run_scenario, hub_count=4, storage_cap=100_000)
+
+
+def test_first_caps_set_a_limit_after_dead_removals_of_uncapped_hubs(hub_options):
+    """Two uncapped hubs that kept their shares would leave the network without a limit, and saving would stop."""
+
+    async def run_scenario(world):
+        for hub in world.hubs[3:]:
+            await remove_dead_hub(world, hub)
+        await restart_hubs(world.hubs[:3], hub_options, SMALL_CAP)
+        assert get_limit(world.hubs[0]) == 9_000
+        await save_at_site(world, world.sites[0], 30)
+        assert world.oracle.pruned_ids
+
+    hub_options.update({f"hub-{index}": {"storage_cap": None} for index in range(5)})
+    run_script(run_scenario, hub_count=5)
 
 
 def test_hubs_of_the_previous_release_and_an_upgraded_majority_prune_the_excess_once(monkeypatch):

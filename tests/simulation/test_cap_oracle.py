@@ -37,9 +37,39 @@ async def remove_hub_after_a_refused_request_with_consent(world, hub_options):
     await remove_dead_hub(world, world.hubs[3])
 
 
+async def lower_caps_below_the_segments_after_a_harmless_removal(world, hub_options):
+    await remove_dead_hub(world, world.hubs[2])
+    await world.save_segments(13)
+    await restart_hubs(world.hubs, hub_options, SMALL_CAP)
+
+
+async def lower_caps_after_a_removal_that_lowered_the_limit(world, hub_options):
+    await remove_dead_hub(world, world.hubs[3])
+    await restart_hubs(world.hubs, hub_options, SMALL_CAP)
+    await world.save_segments(13)
+
+
+async def lower_a_cap_concurrently_with_a_removal(world, hub_options):
+    """Each change alone keeps the limit of 90,000 bytes, and so does the lower cap if hub-4 keeps its share."""
+    await restart_hubs(world.hubs[1:3], hub_options, SMALL_CAP)
+    world.partition_machines(world.hubs[:2])
+    await remove_dead_hub(world, world.hubs[4], abandon_last_copies=True)
+    await restart_hubs(world.hubs[3:], hub_options, SMALL_CAP)
+    world.network.dropped_pairs.clear()
+    await asyncio.sleep(20)
+    await world.save_segments(20)
+
+
 @pytest.mark.parametrize(
     ("apply_changes", "hub_count"),
-    [(lower_caps_again_after_a_raise, 3), (remove_added_hub, 3), (remove_hub_after_a_refused_request_with_consent, 4)],
+    [
+        (lower_caps_again_after_a_raise, 3),
+        (remove_added_hub, 3),
+        (remove_hub_after_a_refused_request_with_consent, 4),
+        (lower_caps_below_the_segments_after_a_harmless_removal, 3),
+        (lower_caps_after_a_removal_that_lowered_the_limit, 4),
+        (lower_a_cap_concurrently_with_a_removal, 5),
+    ],
 )
 def test_oracle_rejects_a_prune_without_consent(hub_options, monkeypatch, apply_changes, hub_count):
     def compute_limit_without_consent(settings):
