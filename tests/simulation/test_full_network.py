@@ -8,10 +8,12 @@ import msgspec
 import numpy as np
 import pytest
 
+from replayhub.client.health import _find_cap_problems
 from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.base import Upload
+from replayhub.transport.messages.status import GetStatus
 from tests.harness.caps import LARGE_CAP, get_limit, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import list_segment_ids, run_script
 from tests.simulation.agent import yield_once
@@ -347,3 +349,21 @@ def test_small_hubs_do_not_exceed_their_caps_without_a_bound_while_the_large_one
 
     set_caps(hub_options, 20_000, 20_000, large_cap, large_cap)
     run_script(run_scenario, hub_count=4)
+
+
+def test_status_names_a_hub_while_it_is_above_its_cap():
+    async def list_problems(world):
+        statuses = {hub.name: await world.create_channel(hub).call(GetStatus()) for hub in world.hubs}
+        return [problem.split()[0] for problem in _find_cap_problems(statuses)]
+
+    async def run_scenario(world):
+        await upload_until_saved(world, create_sized_upload(world, 0, 29_000))
+        assert not await list_problems(world)
+        for index in (1, 2):  # Six copies of over half a cap do not fit five hubs.
+            await upload_until_saved(world, create_sized_upload(world, index, 29_000))
+        await asyncio.sleep(20)
+        names = [hub.name for hub in world.hubs if hub.node.replicas.get_bytes_under_cap() < 0]
+        assert names
+        assert await list_problems(world) == names
+
+    run_script(run_scenario, hub_count=5, storage_cap=50_000)

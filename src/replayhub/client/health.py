@@ -154,6 +154,12 @@ def _find_cap_problems(hubs: dict[str, HubStatus]) -> Iterator[str]:
             f"The segments exceed the storage caps since the change to {', '.join(names)}, so hubs may fill up. "
             "Raise the caps, add a hub, or repeat the change with --allow-shrink."
         )
+    for hub in hubs.values():
+        if hub.storage_cap is not None and hub.replica_bytes > hub.storage_cap:
+            yield (
+                f"{hub.name} stores {format_size(hub.replica_bytes - hub.storage_cap)} more than its storage_cap of "
+                f"{format_size(hub.storage_cap)}. If no prune or move ends that, raise the caps or add a hub."
+            )
 
 
 def find_disk_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
