@@ -12,3 +12,10 @@
 | X7 | Wrong clocks change what a prune selects. | The network's time is the median of the clocks. | `test_fast_clocks.py` |
 
 No fix was attempted for X2, X3 or X4.
+
+## Given up: X7
+
+Tried: dating an add by the latest hub clock. The expected failure then passed, but one fast hub dated segments 20 days ahead, and
+`tests/network/test_clocks.py::test_wrong_node_clocks_are_named_and_change_no_segment_time` failed. The hubs read the same clocks
+whether most are behind or the others are ahead, so a rule that is right in one case is wrong in the other. If all hubs are behind,
+no hub clock helps.
