@@ -23,4 +23,8 @@ and it belongs to the latest open, as R17 requires. These were compared by reaso
 | Keep the local cursor, or the union | After such a move, an agent that rewound at the copy skips segments. |
 | Keep the intersection | It loses the commits of both processes instead of one. |
 
+A model then coded the union, for a local revision that is not lower. The expected failure passed. But the same steps are also
+a move to the copy, whose learner has learned 1 of 2 segments while the old process was left running. After its restart, that
+learner pulled nothing, so it skipped a segment (P3). No fix can satisfy both readings of one history.
+
 `tests/known_issues/test_fenced_agents.py` has the case.

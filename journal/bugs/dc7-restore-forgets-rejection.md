@@ -15,5 +15,8 @@
 
 An offline rejection whose process ends too, without a later checkpoint. Then no copy of it exists. The only alternative
 is to refuse `reject` while no hub answers, which would stop the released manual's learning loop at an offline site.
+A model coded that refusal: `reject` raised `UnavailableError` after the agent's timeout, which failed
+`test_offline_rejection_survives_the_loss_of_the_site_disk`, and kept the rejection no better. Without the refusal, the hubs,
+the empty disk and the new process are the same as if `reject` had not been called, and then the segment must come (P3).
 Likewise, readers do not know of the rejection until that process next uses its session.
 `tests/known_issues/test_offline_site.py` has the case.

@@ -10,3 +10,14 @@
   after a plain restart, since the fence is only on the discarded branch and on the hubs.
 - **Test:** `tests/safety/test_site_rebuild.py::test_load_before_the_rollback_check_does_not_change_the_owner`.
 - **Cost:** one optional field in a stored session.
+
+## Given up
+
+A model coded the narrowest refusal: before the check, only sessions opened since the site's start may load or commit. The
+fenced process then gets `UnavailableError`, but so does every learner that outlives an offline restart of its site. That failed
+`test_running_agent_commits_at_a_site_that_restarted_offline`, and a learner with `auto_commit` raised at the end of its pull,
+before its next `publish`.
+
+No rule separates the two. Take a snapshot of a running site, and start it offline. In one history nothing happened in between;
+in the other, a second process opened the name. The disk and the first process are identical in both. R17 asks to refuse it in
+the second. In the first, [Snapshots](../../docs/guarantees.md#snapshots) promises pending pulls and queued publications.

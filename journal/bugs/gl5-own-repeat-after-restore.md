@@ -10,5 +10,13 @@
 - **Cost:** one optional field of `open-agent`, which an earlier site ignores, and one look-up of these IDs in each
   load.
 - **Still open:** if the process ends too, before a checkpoint, neither the site nor a hub has a record of the repeat.
-  Hubs would have to store one before "saved", which is a format change and was not tried.
   `tests/known_issues/test_own_repeats.py` shows it.
+
+## Given up
+
+A model coded this: the site pushes its report before it answers `saved` to a receipt, if an agent has a repeat. An agent that
+had called `wait` then got no own repeat after a disk loss. It still did without `wait`, and in the expected failure. The push
+can also add 2 s to each status, so it was discarded.
+
+For a repeat that was only queued, no fix exists. The hubs, the empty disk and the new process are the same as if the agent had
+never published, and then it must get the segment (P3). A `publish` that waits for a hub would not queue offline (P1).

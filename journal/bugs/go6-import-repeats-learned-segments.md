@@ -11,5 +11,13 @@
 - **Test:** `tests/safety/test_imported_segments.py`.
 - **Cost:** one optional field in each add (1 byte), which earlier releases ignore, and the site table `imported_segments`.
 - **Still open:** a site that recovers *before* the import drops the unknown dots from its cursors. Loading the earlier
-  checkpoint after the import still maps them. Keeping them would need cursors that store dots without positions, which was
-  not attempted. A segment that is published again instead of imported has no mapping, and of several adds only one is mapped.
+  checkpoint after the import still maps them. A segment that is published again instead of imported has no mapping, and of
+  several adds only one is mapped.
+
+## Given up
+
+A model coded this: a cursor keeps a loaded checkpoint that the catalog does not cover, and each pull maps it again. The expected
+failure `test_import_after_the_rebuild_repeats_nothing` passed. Two neighbouring cases still delivered the learned segment: a
+load of a checkpoint taken between the rebuild and the import, which is how a learner normally resumes, and a second rebuild.
+Checkpoints and reports would have to carry dots that no catalog has, apart from those that start a recovery (R14). That
+changes both formats.

@@ -8,10 +8,14 @@
   removal records those too.
 - **Test:** `tests/safety/test_reused_agent_names.py::test_removal_covers_a_checkpoint_from_before_a_reissue_and_rebuild`.
 - **Cost:** up to 16 IDs in a cursor's row. Reports have them only after the removal.
+- **Second fix:** no process had to present the earlier ID. A void report has it, so a recovery stores it, and the next removal
+  of that name records it. A forged ID only makes a checkpoint's rejections not apply. This costs one stored value. See
+  `test_removal_covers_a_checkpoint_that_no_process_has_presented_since_a_reissue`.
 
 ## Given up
 
-An ID that no process has presented since the site's last rebuild. To the site, that checkpoint looks like FH4's, whose
-rejections must apply. Ignoring every unknown ID was ES6's first fix, and delivered segments that a live agent had
-rejected. Here the caller loads a checkpoint that has the rejection, which is the lesser fault. See
+An ID that neither a process nor a report has shown to the site's present disk: after a second rebuild, or through hubs of an
+earlier release. Reports would have to carry every earlier ID, which changes the protocol and was not tried. To the site, that
+checkpoint looks like FH4's, whose rejections must apply. Ignoring every unknown ID was ES6's first fix, and delivered segments
+that a live agent had rejected. Here the caller loads a checkpoint that has the rejection, which is the lesser fault. See
 `tests/known_issues/test_fenced_agents.py`.

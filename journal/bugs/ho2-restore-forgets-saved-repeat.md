@@ -13,3 +13,8 @@ unless a hub reports the segment as unavailable. Both pass this test, and both f
 `test_repeat_of_a_lost_segment_is_not_saved_by_the_loss_of_the_database`: they say `saved` for a segment without any replica.
 That is worse than an error whose remedy, to publish again, is harmless. A fix needs a request by which a site has two hubs
 verify their replicas without an upload.
+
+A model then coded a third answer: within the status request, and for at most 5 s, the site downloads the listed segment and
+uploads it as a repair. That passes both tests, and says `saved` only after two hubs have. But it depends on the link: with
+transfers of 6 s, `wait` raised `NotFoundError` again. It also turns each status of such a receipt into two transfers, even if
+the receipt has seen the save. A background version needs a worker and an outcome for each receipt, and was not written.

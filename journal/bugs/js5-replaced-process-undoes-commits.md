@@ -1,10 +1,19 @@
-# JS5: a long-replaced process undoes its successor's commits (open)
+# JS5: a long-replaced process undid its successor's commits (partly open)
 
 - **Found by** a model tester, on real processes.
 - **Symptom:** 18 opens replaced a process, and the owner committed 4 segments. The site was rolled back and offline, and the
   replaced process loaded its old checkpoint. After the recovery, the 4 came again.
 - **Cause:** a report lists 16 sessions, so the merge takes that process for the owner. It fenced the real owner before
   [HM1's fix](hm1-offline-load-undone.md) too; since then, its load also wins.
-- **Open:** no fix was attempted. HM1's fix stays, because a skipped segment is worse than a marked redelivery. Untried: trust a
-  process that the snapshot already knew only if the report names it as the owner.
-- **Test:** `tests/known_issues/test_fenced_agents.py`.
+- **Fix:** a reopen on an unchecked disk stores the open count that its process presents. The recovery compares it with the
+  report's, by the rule that a checked site applies at once ([SI5](si5-fenced-process-takes-over.md)).
+- **Rejected by reasoning:** trusting a process that the snapshot knew only if the report names it as the owner. A process that
+  opened after the rollback looks the same once the site has restarted ([HA6](ha6-restart-forgets-open.md)). Undoing its load
+  would skip segments.
+- **Test:** `tests/safety/test_fenced_agents.py::test_load_by_a_replaced_process_at_a_rolled_back_site_undoes_no_commit`.
+- **Cost:** one optional field in a stored session.
+
+## Given up
+
+A replaced process without an open count: it opened before a rollback check, or is of an earlier release. The report then
+cannot order it, as in HA6, and a marked redelivery is the lesser fault. See `tests/known_issues/test_fenced_agents.py`.

@@ -20,4 +20,9 @@ report from the site's. Only the operator knows whether a disk broke or was stol
 | Sign reports with a key in the site's database | The key leaks with the disk or a backup, as the token does. |
 | Change that key with every report | Stops an old backup, but not a stolen disk. |
 
+A model then coded the first option. The expected failure passed, but
+`test_commits_and_rejections_stay_valid_only_if_every_reissue_keeps_cursors` failed: the site adopted the withdrawn token's
+cursor, with which a forger makes agents skip segments (P3).
+The hubs receive the same bytes from the site and from whoever has its token, so no rule separates them.
+
 `tests/known_issues/test_site_rebuild.py::test_commits_outlast_a_reissue_and_rebuild` is expected to fail.

@@ -17,3 +17,8 @@
 Copies of all columns, and rows that were exported or imported by an earlier release or published by another process.
 The ID is a hash of the task and the exact columns, which the buffer does not have. Matching by value would delete equal
 rows of other segments (CL7). See `tests/known_issues/test_learning_loop.py`.
+
+No fix exists for copies. Publish the same arrays under two tasks, import a copy of one segment's arrays, and prune the first
+segment. The buffer, the arguments and the catalog are identical whichever segment was copied. The rows must go in one history,
+and stay in the other, where the agent has committed them and would never get them again (P3). Refusing plain arrays would break
+programs that follow the manual of 0.1.0. This is an argument; no further code was tried.

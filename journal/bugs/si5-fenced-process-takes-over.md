@@ -17,4 +17,7 @@
 A fence that no hub has stored and that the fenced process has not seen. That process, the hubs and the empty disk are then
 in the same state as if there had been no second open, in which case the process must continue (P3). Only an open that
 waits for a hub would differ, and agents must start offline. The name still has one owner: the process that calls first.
+A model coded that wait, only for an open that fences a session. A learner that restarted at an offline site then got
+`UnavailableError` from `Agent()`, and could queue nothing (P1). That failed
+`test_learner_without_a_checkpoint_starts_at_a_site_that_restarted_offline`.
 `tests/known_issues/test_fenced_agents.py` has the case.

@@ -3,8 +3,12 @@
 import pytest
 
 from replayhub import AgentFencedError
-from replayhub.transport.messages.safety import RemoveAgent
-from tests.safety.test_fenced_agents import commit_after_open_at_clone, open_at_rolled_back_site_and_restart
+from tests.safety.test_fenced_agents import (
+    commit_after_open_at_clone,
+    load_after_replacement,
+    open_at_rolled_back_site_and_restart,
+)
+from tests.safety.test_reused_agent_names import load_checkpoint_of_removed_agent
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="SI5: an unreported fence is lost with the disk")
@@ -36,30 +40,16 @@ def test_open_before_a_restart_fences_although_the_site_has_recovered_since_the_
         fenced_agent.commit()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HA3: the site never learned the earlier creation_id")
-def test_checkpoint_from_before_a_reissue_restores_no_rejections_after_a_removal(world):
-    [segment_id], agent = world.add_segments(1), world.open_agent()
-    agent.reject(segment_id, "by mistake")
-    checkpoint = agent.state_dict()
-    world.reissue_site_token()
-    world.rebuild_site()
-    world.open_agent()
-    world.call_node(world.site, RemoveAgent("learner"))
-    (successor := world.open_agent()).load_state_dict(checkpoint)
-    assert [segment.id for segment in successor.pull()] == [segment_id]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HA3: no stored report has the earlier creation_id")
+def test_checkpoint_from_before_a_reissue_and_two_rebuilds_restores_no_rejections_after_a_removal(world):
+    assert len(load_checkpoint_of_removed_agent(world, rebuild_count=2)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="JS5: the report no longer names the replaced session")
-def test_load_by_a_long_replaced_process_at_a_rolled_back_site_undoes_no_commit(world):
-    replaced_agent = world.open_agent()
-    initial_state = replaced_agent.state_dict()
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="JS5: an unchecked disk gives a session no number")
+def test_load_by_a_long_replaced_process_that_opened_offline_undoes_no_commit(world):
     world.site.take_backup()
-    for _ in range(17):
-        owner = world.open_agent()
-    world.add_segments(2)
-    list(owner.pull())
-    owner.commit()
-    world.roll_back_site(offline_seconds=20)
-    replaced_agent.load_state_dict(initial_state)
-    world.advance_time(60)
+    world.roll_back_site()
+    replaced_agent = world.open_agent()
+    world.advance_time(30)
+    load_after_replacement(world, replaced_agent, open_count=17)
     assert not list(world.open_agent().pull())

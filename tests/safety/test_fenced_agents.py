@@ -147,3 +147,46 @@ def test_restore_from_before_a_reissue_and_rebuild_does_not_fence_the_owner(worl
     agent = world.open_agent()
     world.rebuild_site(backup)
     agent.commit()
+
+
+def load_after_replacement(world, replaced_agent, open_count, load_count=1, reopen_count=0):
+    """Roll back `open_count` opens and a commit, and let `replaced_agent` load offline. Return the last successor."""
+    initial_state = replaced_agent.state_dict()
+    world.site.take_backup()
+    for _ in range(open_count):
+        owner = world.open_agent()
+    world.add_segments(2)
+    list(owner.pull())
+    owner.commit()
+    world.roll_back_site(offline_seconds=20)
+    for _ in range(load_count):
+        replaced_agent.load_state_dict(initial_state)
+    for _ in range(reopen_count):
+        owner = world.open_agent()
+    world.advance_time(60)
+    return owner
+
+
+@pytest.mark.parametrize("open_count", [1, MAX_FENCED_SESSION_COUNT, MAX_FENCED_SESSION_COUNT + 1])
+@pytest.mark.parametrize(("load_count", "reopen_count"), [(1, 0), (2, 0), (1, 1)])
+def test_load_by_a_replaced_process_at_a_rolled_back_site_undoes_no_commit(world, open_count, load_count, reopen_count):
+    replaced_agent = world.open_agent()
+    owner = load_after_replacement(world, replaced_agent, open_count, load_count, reopen_count)
+    with pytest.raises(AgentFencedError):
+        replaced_agent.commit()
+    owner.commit()
+    assert not list(world.open_agent().pull())
+
+
+def test_open_before_a_lost_disk_does_not_fence_a_later_owner_after_a_rollback(world):
+    world.open_agent()
+    world.site.take_backup()
+    world.roll_back_site()
+    world.open_agent()
+    world.site.take_backup()
+    world.site.crash()
+    world.rebuild_site()
+    owner = world.open_agent()
+    world.roll_back_site()
+    world.advance_time(40)
+    owner.commit()

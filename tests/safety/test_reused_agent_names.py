@@ -234,3 +234,21 @@ def test_removal_covers_a_checkpoint_from_before_a_reissue_and_rebuild(world, sh
     world.call_node(world.site, RemoveAgent("learner"))
     (successor := world.open_agent()).load_state_dict(checkpoint)
     assert get_sorted_ids(successor.pull()) == [segment_id]
+
+
+def load_checkpoint_of_removed_agent(world, rebuild_count):
+    """Return what a new `learner` pulls after it loads a checkpoint that rejects the only segment."""
+    [segment_id], agent = world.add_segments(1), world.open_agent()
+    agent.reject(segment_id, "by mistake")
+    checkpoint = agent.state_dict()
+    world.reissue_site_token()
+    for _ in range(rebuild_count):
+        world.rebuild_site()
+    world.open_agent()
+    world.call_node(world.site, RemoveAgent("learner"))
+    (successor := world.open_agent()).load_state_dict(checkpoint)
+    return list(successor.pull())
+
+
+def test_removal_covers_a_checkpoint_that_no_process_has_presented_since_a_reissue(world):
+    assert len(load_checkpoint_of_removed_agent(world, rebuild_count=1)) == 1

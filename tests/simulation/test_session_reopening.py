@@ -90,12 +90,9 @@ def test_rewind_to_now_waits_for_the_rollback_check(world):
         agent.rewind()
 
 
-REPLACED_LOAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="HM1: only the session records a load")
-
-
-@pytest.mark.parametrize("reopen_count", [0, pytest.param(1, marks=REPLACED_LOAD)])
+@pytest.mark.parametrize(("reopen_count", "should_restart"), [(0, False), (1, False), (2, True), (20, False)])
 @pytest.mark.parametrize("is_rewind", [True, False])
-def test_offline_load_at_a_rolled_back_site_outlasts_its_process(world, is_rewind, reopen_count):
+def test_offline_load_at_a_rolled_back_site_outlasts_its_process(world, is_rewind, reopen_count, should_restart):
     agent = world.open_agent()
     initial_state = agent.state_dict()
     world.site.take_backup()
@@ -107,7 +104,30 @@ def test_offline_load_at_a_rolled_back_site_outlasts_its_process(world, is_rewin
     agent = world.open_agent()
     agent.rewind() if is_rewind else agent.load_state_dict(initial_state)
     for _ in range(reopen_count):
+        if should_restart:
+            restart_site(world)
         world.open_agent()
     assert not world.site.node.is_ready
     world.advance_time(60)
     assert len(list(world.open_agent().pull())) == 3
+
+
+@pytest.mark.parametrize("later_open_count", [0, 14, 15, 20])
+def test_offline_load_from_before_a_snapshot_undoes_no_later_commit(world, later_open_count):
+    world.partition_machines([world.site])
+    restart_site(world)
+    world.open_agent().rewind()
+    for _ in range(3):
+        agent = world.open_agent()
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    world.site.take_backup()
+    for _ in range(later_open_count):
+        agent = world.open_agent()
+    world.add_segments(2)
+    assert len(list(agent.pull())) == 2
+    agent.commit()
+    world.roll_back_site(offline_seconds=20)
+    agent = world.open_agent()
+    world.advance_time(60)
+    assert not list(agent.pull())

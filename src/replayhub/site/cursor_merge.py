@@ -10,7 +10,7 @@ from replayhub.catalog.view import CatalogView
 from replayhub.concurrency import gather_all
 from replayhub.errors import InvalidCheckpointError
 from replayhub.node.disk_identity import DiskIdentity
-from replayhub.site.cursors import Cursor, CursorStore, merge_session_ids, shorten_session_id
+from replayhub.site.cursors import Cursor, CursorStore, is_displaced, merge_session_ids, shorten_session_id
 from replayhub.site.rejections import merge_rejections
 from replayhub.site.repeats import REPEATED_KEY, RepeatedPublications
 from replayhub.site.report_contents import EMPTY_PORTABLE_SET
@@ -99,6 +99,9 @@ class CursorMerger:
 
     async def restore_names(self, reports: list[SiteReport]) -> None:
         await self._cursors.add_known_names({name for report in reports for name in report.known_agent_names})
+        histories = [item for report in reports if not report.disk.generation for item in report.histories.items()]
+        # A void report restores no cursor, but checkpoints have its creation IDs. A forged one only drops rejections.
+        await self._cursors.add_reported_creation_ids((name, item.creation_id or "") for name, item in histories)
         removals = dict.fromkeys((name, item.removed) for report in reports for name, item in report.histories.items())
         await gather_all(*(self._cursors.add_removed_ids(name, removed) for name, removed in reversed(removals)))
 
@@ -106,7 +109,8 @@ class CursorMerger:
         """Return whether the session of `cursor` was opened after this disk was rolled back or copied."""
         if (session := cursor.session) is None:
             return False
-        if cursor.owner_id != self._initial_cursors.get(cursor.agent, Cursor(cursor.agent)).owner_id:
+        initial = self._initial_cursors.get(cursor.agent, Cursor(cursor.agent))
+        if cursor.owner_id not in {initial.owner_id, initial.committer_id}:
             return True  # This process opened it.
         # An earlier process may have, before its rollback check. If the snapshot had this session instead, the report
         # lists it, unless a recovery has merged or lost that list since, or later sessions have displaced it.
@@ -125,10 +129,16 @@ class CursorMerger:
         return self._has_opened(cursor, report) and not _continues_fenced_session(cursor, report)
 
     def _has_loaded(self, cursor: Cursor, report: SiteReport) -> bool:
-        """Return whether the rightful owner of `cursor` presented its own checkpoint before the rollback check."""
-        session = cursor.session
-        is_loaded = session is not None and session.continued_id is not None and not session.is_provisional
-        return is_loaded and self._is_owner_later(cursor, report)
+        """Return whether `cursor` is a checkpoint that the name's rightful owner loaded before the rollback check."""
+        if cursor.session is None or (load := cursor.session.get_unchecked_load()) is None:
+            return False
+        # Later opens without a checkpoint have changed only the sessions, so judge those that `load` left.
+        owner_id = shorten_session_id(load.id)
+        fenced_ids = cursor.fenced_session_ids
+        if owner_id != cursor.owner_id:
+            fenced_ids = tuple(itertools.dropwhile(lambda key: key != owner_id, fenced_ids))[1:]
+        loaded = replace(cursor, session=load, owner_id=owner_id, fenced_session_ids=fenced_ids)
+        return self._is_owner_later(loaded, report)
 
     def _describes_predecessor(self, report: SiteReport, cursor: Cursor) -> bool:
         """Return whether this site has removed the agent that `report` lists under the name of `cursor`."""
@@ -188,6 +198,9 @@ def _has_later_commit(cursor: Cursor, history: AgentHistory) -> bool:
 def _continues_fenced_session(cursor: Cursor, report: SiteReport) -> bool:
     """Return whether the process that owns `cursor` had been replaced or removed before it reopened its session."""
     history = report.histories.get(cursor.agent, AgentHistory())
-    if cursor.session is None or cursor.session.continued_id not in history.fenced_ids:
+    if (session := cursor.session) is None:
+        return False
+    is_unlisted = is_displaced(session.continued_number, history.creation_id, history.open_count)
+    if session.continued_id not in history.fenced_ids and not is_unlisted:
         return False
     return history.owner_id not in cursor.list_session_ids()  # Otherwise, that process replaced its own session.

@@ -10,6 +10,7 @@ from replayhub.catalog.database import Database, Transaction
 from replayhub.catalog.dot_sets import DotSet
 from replayhub.concurrency import KeyedLock
 from replayhub.errors import AgentFencedError
+from replayhub.transport.messages.agent import OpenNumber
 from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT, SHORT_SESSION_ID_LENGTH, RemovedIds
 
 _SCHEMA = """
@@ -21,8 +22,11 @@ CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB N
 CURSORS_FORMAT_VERSION = 3  # Version 2 has only the first four fields of `_Details`.
 WILDCARD_PREFIX = "*"  # Of an element of `fenced_session_ids` that is no session ID. A valid name cannot contain it.
 KNOWN_NAMES_KEY = "known_agent_names"
+REPORTED_CREATION_IDS_KEY = "reported_creation_ids"
 REMOVED_IDS_KEY_PREFIX = "removed_ids/"  # The agent name follows it.
 MAX_STORED_REMOVED_ID_COUNT = 1000  # Of each kind, for one agent name.
+
+_IdsByAgent = dict[str, tuple[str, ...]]
 
 
 def shorten_session_id(session_id: str) -> str:
@@ -40,6 +44,14 @@ class Session(msgspec.Struct, frozen=True):
     batch: dict[str, bool] = {}  # The `redelivered` flag of each ID in batch `batch_number`, for a retry.
     is_provisional: bool = False  # It took its cursor from an unchecked disk, and has had no batch since.
     continued_id: str | None = None  # The short ID of the first session that its process reopened on an unchecked disk.
+    continued_number: OpenNumber | None = None  # That of `continued_id`, if a checked disk opened it.
+    inherited_load: "Session | None" = None  # If provisional, that of the session which it replaced.
+
+    def get_unchecked_load(self) -> "Session | None":
+        """Return the session that loaded the cursor of this one from its own checkpoint, on an unchecked disk."""
+        if self.is_provisional:
+            return self.inherited_load
+        return self if self.continued_id else None
 
 
 @dataclass(frozen=True)
@@ -79,6 +91,13 @@ class Cursor:
     def list_session_ids(self) -> tuple[str, ...]:
         """Return the `fenced_session_ids` that apply once the latest session has ended."""
         return merge_session_ids([self.owner_id, *self.fenced_session_ids])
+
+
+def is_displaced(number: OpenNumber | None, creation_id: str | None, open_count: int) -> bool:
+    """Return whether the agent `creation_id`, at `open_count`, has had too many opens to list the session `number`."""
+    if number is None or number.creation_id != creation_id:
+        return False
+    return number.open_count + MAX_FENCED_SESSION_COUNT <= open_count
 
 
 def merge_session_ids(session_ids: Iterable[str | None]) -> tuple[str, ...]:
@@ -172,6 +191,14 @@ class CursorStore:
         if not agent_names.issubset([*known_names, *self.by_agent]):
             await self._database.set_value(KNOWN_NAMES_KEY, sorted(agent_names.union(known_names)))
 
+    async def add_reported_creation_ids(self, pairs: Iterable[tuple[str, str]]) -> None:
+        """Store (agent name, creation ID) `pairs`. The agents that they identify precede every later removal."""
+        by_agent = self._database.get_value(REPORTED_CREATION_IDS_KEY, _IdsByAgent) or {}
+        for name, creation_id in pairs:
+            by_agent[name] = merge_session_ids([creation_id, *by_agent.get(name, ())])
+        if by_agent:
+            await self._database.set_value(REPORTED_CREATION_IDS_KEY, by_agent)
+
     def read_removals(self, limit: int) -> dict[str, tuple[str, ...]]:
         """Return the known session IDs, latest first, of each of the latest `limit` removed agents."""
         sql = """
@@ -189,6 +216,9 @@ class CursorStore:
             transaction.execute("INSERT OR REPLACE INTO removed_agents VALUES (?, ?, ?)", *row)
             transaction.execute("DELETE FROM cursors WHERE agent = ?", cursor.agent)
             creation_ids = (cursor.creation_id or "", *cursor.alias_ids) if cursor.agent in self.by_agent else ()
+            if cursor.agent in (reported_ids := transaction.get_value(REPORTED_CREATION_IDS_KEY, _IdsByAgent) or {}):
+                creation_ids += reported_ids.pop(cursor.agent)
+                transaction.set_value(REPORTED_CREATION_IDS_KEY, reported_ids)
             removed = RemovedIds(merge_session_ids(cursor.fenced_session_ids), creation_ids)
             _add_removed_ids(transaction, cursor.agent, removed)
             transaction.on_commit(lambda: self.by_agent.pop(cursor.agent, None))

@@ -22,7 +22,7 @@ from replayhub.errors import (
     UnavailableError,
 )
 from replayhub.node.base import Node
-from replayhub.site.cursors import WILDCARD_PREFIX, Cursor, CursorStore, Session, shorten_session_id
+from replayhub.site.cursors import WILDCARD_PREFIX, Cursor, CursorStore, Session, is_displaced, shorten_session_id
 from replayhub.site.mirror import CatalogMirror
 from replayhub.site.rejections import (
     drop_pruned_rejections,
@@ -46,7 +46,6 @@ from replayhub.transport.messages.agent import (
     Start,
 )
 from replayhub.transport.messages.base import Empty
-from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT
 from replayhub.transport.messages.safety import RemoveAgent
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_COUNT
 from replayhub.transport.service import Principal
@@ -187,9 +186,7 @@ class Sessions:
             cursor,
             handed=cursor.handed | delivered.without_positions(cursor.handed.by_task.get(SKIPPED_KEY, BitMap64())),
             delivered=delivered,
-            session=Session(
-                request.session, is_provisional=is_provisional, continued_id=self._get_continued_id(cursor, request)
-            ),
+            session=self._create_session(cursor.session, request, is_provisional=is_provisional),
             owner_id=short_id,
             open_count=cursor.open_count + 1,
             fenced_session_ids=tuple(key for key in cursor.list_session_ids() if key != short_id),
@@ -197,17 +194,24 @@ class Sessions:
 
     def _check_open_number(self, cursor: Cursor, session_id: str, number: OpenNumber | None) -> None:
         """R17: fence a session that is too old for `fenced_session_ids`. One that no hub has stored is newer."""
-        if number is None or number.creation_id != cursor.creation_id:
-            return
         is_owner = shorten_session_id(session_id) == cursor.owner_id
-        if not is_owner and number.open_count + MAX_FENCED_SESSION_COUNT <= cursor.open_count:
+        if not is_owner and is_displaced(number, cursor.creation_id, cursor.open_count):
             raise self._create_fenced_error(cursor.agent)
 
-    def _get_continued_id(self, cursor: Cursor, request: OpenAgent) -> str | None:
-        """R17: a recovery may yet reveal that the process which sent `request` had been fenced."""
-        if request.previous_session is None or self._node.is_ready:
-            return None
-        return (cursor.session and cursor.session.continued_id) or shorten_session_id(request.previous_session)
+    def _create_session(self, replaced: Session | None, request: OpenAgent, *, is_provisional: bool) -> Session:
+        """R17: a recovery may yet reveal that the process which sent `request`, or loaded its cursor, was fenced."""
+        continued_id = continued_number = None
+        if request.previous_session is not None and not self._node.is_ready:
+            continued_id, continued_number = shorten_session_id(request.previous_session), request.previous_number
+            if replaced and replaced.continued_id:
+                continued_id, continued_number = replaced.continued_id, replaced.continued_number
+        return Session(
+            request.session,
+            is_provisional=is_provisional,
+            continued_id=continued_id,
+            continued_number=continued_number,
+            inherited_load=replaced.get_unchecked_load() if replaced and is_provisional else None,
+        )
 
     def _may_apply_start(self, agent_name: str) -> bool:
         """P3: `start` would make an agent whose cursor was lost skip what it has not learned."""
