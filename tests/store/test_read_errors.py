@@ -1,6 +1,7 @@
 """A failed or short read is no evidence of damage, and a check reads the disk rather than the page cache."""
 
 import asyncio
+import contextlib
 import errno
 import os
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 from replayhub.concurrency import run_in_thread
 from replayhub.store import disk, small_segments
 from replayhub.store.cache import SegmentCache
+from replayhub.store.chunks import create_chunk_reader
 from replayhub.store.files import SegmentFiles
 from replayhub.store.volume import DiskError
 from tests.harness import create_segment
@@ -116,3 +118,14 @@ def test_unreadable_metadata_file_keeps_its_name(files, monkeypatch, method_name
 
     monkeypatch.setattr(Path, method_name, fail_for_one_file)
     assert files.volume.read_metadata("publications") == {"intact": b"1", "unreadable": b""}
+
+
+def test_segment_is_served_by_a_python_build_without_rwf_nowait(files, monkeypatch):
+    async def read_segment(file):
+        return b"".join([chunk async for chunk in create_chunk_reader(file, run_in_thread)(0, file.size)])
+
+    segment = create_segment()
+    small_segments.write_intact(files.volume, {segment.id: b"".join(segment.buffers)})
+    monkeypatch.delattr(os, "RWF_NOWAIT", raising=False)
+    with contextlib.closing(files.volume.open_file(segment.id)) as file:
+        assert asyncio.run(read_segment(file)) == b"".join(segment.buffers)

@@ -69,7 +69,7 @@ class DiskFile:
         buffer = bytearray(length)
         try:
             del buffer[os.preadv(self._file.fileno(), [buffer], offset, os.RWF_NOWAIT) :]
-        except OSError:
+        except (OSError, AttributeError):  # Builds for an old C library, such as conda's, lack `os.RWF_NOWAIT`.
             return None
         return buffer
 
