@@ -16,7 +16,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
 ## The operator's commands
 
-- `prune --site S --task A` also advises pruning that site's unlisted uploads of other tasks.
 - `prune` omits the IDs of uncertain time if `--expect-count` differs or hubs are absent. At a hub of an earlier release,
   it may call a segment uncertain that arrived between its two scans.
 - `ReplayhubSiteSilent` probably fires for a suspended site: a tester saw its `report_age_seconds` series.

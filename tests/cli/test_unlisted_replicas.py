@@ -89,3 +89,15 @@ def test_prune_without_a_site_names_the_matching_uploads_that_a_schema_refuses(s
         assert segment.id in network.run_admin_cli("prune", "--dry-run", selector, expected_exit_code=1).stderr
     for selector in ("--task=brain", "--agent=other", "--older-than=1d"):
         network.run_admin_cli("prune", "--dry-run", selector)
+
+
+def test_narrowed_recall_names_only_the_unlisted_uploads_of_its_tasks_and_agents(start_network):
+    network = start_network(2, 1)
+    publish_saved(network.open_agent("writer"), task="liver")
+    publish_saved(network.open_agent("other"), task="brain")
+    segment, recall = store_unlisted_replicas(network), ("prune", "--dry-run", "--site=site-1")
+
+    for selector in ("--task=liver", "--agent=writer"):
+        assert segment.id in network.run_admin_cli(*recall, selector, expected_exit_code=1).stderr
+    for selector in ("--task=brain", "--agent=other"):
+        assert segment.id not in network.run_admin_cli(*recall, selector).stderr

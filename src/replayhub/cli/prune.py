@@ -105,7 +105,7 @@ def command(
             plan.select_ids(explicit_ids)
         else:
             if sites and not min_age_seconds:  # An unlisted upload has no age yet. A later run selects it.
-                unlisted_uploads = find_unlisted_uploads(client, hub, sites)
+                unlisted_uploads = find_unlisted_uploads(client, hub, sites, tasks, agents)
             elif not min_age_seconds:
                 unlisted_uploads = find_refused_uploads(client, segment_filter)
             incompleteness = catch_up_catalog(hub)

@@ -39,9 +39,15 @@ class UnlistedUploads:
             raise UnavailableError("Hubs are still listing uploads of the selected sites. Run the command again.")
 
 
-def find_unlisted_uploads(client: NetworkClient, hub: HubConnection, site_names: Sequence[str]) -> UnlistedUploads:
+def find_unlisted_uploads(
+    client: NetworkClient,
+    hub: HubConnection,
+    site_names: Sequence[str],
+    tasks: Sequence[str] = (),
+    agents: Sequence[str] = (),
+) -> UnlistedUploads:
     """Call this before selecting at `hub`. In the other order, both would miss an upload that is listed in between."""
-    request = ListUnlistedReplicas(list(site_names))
+    request = ListUnlistedReplicas(list(site_names), list(tasks) or None, list(agents) or None)
     results, errors = run_for_each(client.urls, lambda name: client.probe_hub(name, request), math.inf)
     segment_ids = {segment_id for result in results.values() for segment_id in result}
     deadline = Deadline(UPLOAD_COMPLETION_TIMEOUT_SECONDS)

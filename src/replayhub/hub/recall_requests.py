@@ -48,22 +48,34 @@ class RecallRequests:
             await asyncio.sleep(0)
 
     async def handle_list_unlisted(self, _principal: Principal, request: ListUnlistedReplicas) -> list[str]:
-        return [replica.id async for replica in self._iterate_unlisted(request.sites)][:MAX_BATCH_ID_COUNT]
+        names, replicas = SegmentFilter(request.tasks, agents=request.agents), self._iterate_unlisted(request.sites)
+        return [item.id async for item in replicas if await self._may_match(item, names)][:MAX_BATCH_ID_COUNT]
 
     async def handle_list_refused(self, _principal: Principal, request: ListRefusedReplicas) -> list[str]:
         replicas = self._iterate_unlisted(request.filter.sites or list(self._catalog.settings.get_all(Credential)))
-        return [item.id async for item in replicas if await self._is_refused(item, request.filter)][:MAX_BATCH_ID_COUNT]
+        return [
+            item.id
+            async for item in replicas
+            if await self._may_match(item, request.filter) and await self._is_refused(item)
+        ][:MAX_BATCH_ID_COUNT]
 
-    async def _is_refused(self, replica: Replica, segment_filter: SegmentFilter) -> bool:
+    async def _may_match(self, replica: Replica, segment_filter: SegmentFilter) -> bool:
+        """Compare the agent and the task. An unlisted upload has no time yet, and an unreadable file may match."""
         if segment_filter.agents and replica.agent not in segment_filter.agents:
             return False
+        if not segment_filter.tasks:
+            return True
+        header = await self._files.run_blocking(lambda: self._files.read_header(replica.id))
+        return header is None or header.task in segment_filter.tasks
+
+    async def _is_refused(self, replica: Replica) -> bool:
         header = await self._files.run_blocking(lambda: self._files.read_header(replica.id))
         if header is None:
-            return not self._files.is_absent(replica.id)  # An unreadable file may match.
+            return not self._files.is_absent(replica.id)  # A schema may refuse an unreadable file.
         try:
             check_schema(self._catalog.settings, header)
         except SchemaMismatchError:
-            return not segment_filter.tasks or header.task in segment_filter.tasks
+            return True
         return False
 
     async def handle_list_abandoned(self, _principal: Principal, request: ListAbandonedSegments) -> AbandonedSegments:

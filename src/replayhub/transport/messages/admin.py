@@ -46,6 +46,8 @@ class ListUnlistedReplicas(Request[list[str]]):
     """Asks for the first MAX_BATCH_ID_COUNT uploads of `sites` that this hub stores, and neither lists nor prunes."""
 
     sites: Names
+    tasks: Names | None = None
+    agents: Names | None = None
 
 
 class ListRefusedReplicas(Request[list[str]]):
