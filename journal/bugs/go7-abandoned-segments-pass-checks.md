@@ -13,11 +13,14 @@
 
 ## Given up
 
-No site uploads such a copy by itself. This was decided by reasoning, and no upload was built. In one history the two hubs
+No site uploads such a copy by itself. In one history the two hubs
 saved a segment and were lost. In the other they also pruned it, or suspended its site for a recall, while the site was
 offline. All remaining nodes have the same disks in both. An upload would spread recalled data to sites that never had it, and
 no prune undoes a disclosure. `hub import` refuses for the same reason without the disk's catalog
 ([RH1](rh1-import-unreadable-catalog.md)). So the operator decides.
+
+**Failed attempt:** the site uploaded its cached abandoned segments every 30 s. `test_cached_copy_returns_to_the_hubs` passed. But in
+a simulation of the second history, the remaining hubs then listed the pruned segment. Without the upload they did not.
 
 Still open: a site that has no copy reports the segment as pending instead of lost, until it returns or is pruned. Before the
 removal, a cache can evict it, as in DO3.

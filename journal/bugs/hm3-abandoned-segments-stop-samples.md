@@ -5,4 +5,6 @@
 - **Cause:** samples omitted only the segments that hubs report as lost, and no hub lists an abandoned one.
 - **Fix:** they also omit the uncached ones among the abandoned adds that the site reports.
 - **Test:** `tests/simulation/test_abandoned_adds.py::test_sample_omits_an_abandoned_segment_without_a_cached_copy`.
-- **Limit:** a site reports 256 such adds. Further ones can still fail a sample, until they are pruned (GO7).
+- **Second fix:** a site reports only 256 such adds, and further ones still failed a sample (GO7). It now keeps all their IDs from the
+  scan that computes the report's bounds. `test_sample_omits_the_abandoned_segments_beyond_the_report_until_they_return` shows it.
+- **Cost:** memory for those IDs, and in each sample two catalog lookups for each uncached one. Not measured.

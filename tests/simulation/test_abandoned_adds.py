@@ -115,3 +115,20 @@ def test_sample_omits_an_abandoned_segment_without_a_cached_copy(world):
     world.site.node.cache.discard([upload.id])
     samples = world.open_agent(timeout=10).create_reader().sample_segments(8)
     assert {segment.id for segment in samples} == {listed_upload.id}
+
+
+def test_sample_omits_the_abandoned_segments_beyond_the_report_until_they_return(world, monkeypatch):
+    monkeypatch.setattr("replayhub.site.abandoned_adds.MAX_ABANDONED_ADD_COUNT", 1)
+    uploads = [world.create_upload(index) for index in (1, 2, 3)]
+    uploads.append(abandon_segment(world, earlier_uploads=uploads))
+    cached_upload, returned_upload = uploads[:2]
+    world.advance_time(10)
+    world.site.node.cache.discard(upload.id for upload in uploads[1:])
+    reader = world.open_agent(timeout=10).create_reader()
+    assert {segment.id for segment in reader.sample_segments(8)} == {cached_upload.id}
+
+    world.run_coroutine(world.publish_segment(returned_upload))
+    world.advance_time(10)
+    world.site.node.cache.discard([returned_upload.id])
+
+    assert {segment.id for segment in reader.sample_segments(8)} == {cached_upload.id, returned_upload.id}

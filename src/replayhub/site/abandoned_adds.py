@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add, Kind, decode_add
@@ -28,16 +28,23 @@ class AbandonedAdds:
         self.adds: list[Add] = []  # Hubs ignore those that they list, so a lagging hub's vector does no harm.
         self.hub_names: list[str] = []  # The removals that preceded the search for `adds`.
         self.bounds: SegmentFilter | None = None  # If `adds` is truncated, this matches the omitted ones too.
+        self._bounded_ids: list[str] = []  # The segments from which `bounds` was computed.
         self._node = node
         self._catalog = node.catalog
         # The dots that no hub had. They are stored, because the cache can evict before the first refresh.
         self._ranges = self._stored_ranges = node.database.get_value(RANGES_KEY, SequenceRanges) or {}
 
     def is_abandoned(self, segment_id: str) -> bool:
-        if not self._ranges:
-            return False
-        adds = self._catalog.look_up([segment_id], skip_damaged_adds=True).adds.get(segment_id, {})
-        return bool(adds) and all(map(self._is_in_ranges, adds))
+        return bool(self._ranges and self._select_abandoned([segment_id]))
+
+    def list_uncached_ids(self) -> list[str]:
+        """Return the abandoned segments without a cached copy, also those that `adds` omits."""
+        segment_ids = self._bounded_ids or (add.id for add in self.adds)
+        return self._select_abandoned(key for key in segment_ids if key not in self._node.cache)
+
+    def _select_abandoned(self, segment_ids: Iterable[str]) -> list[str]:
+        live = self._catalog.look_up(segment_ids, skip_damaged_adds=True).adds
+        return [segment_id for segment_id, adds in live.items() if all(map(self._is_in_ranges, adds))]
 
     def _is_in_ranges(self, position: int) -> bool:
         stream, sequence = self._catalog.get_dot(position)
@@ -59,9 +66,9 @@ class AbandonedAdds:
                 positions.update(catalog.get_positions(stream, hub_head + 1, head))
         adds = await self._read_exclusive_adds(positions)
         if len(adds) < MAX_ABANDONED_ADD_COUNT:
-            self.bounds = None
+            self.bounds, self._bounded_ids = None, []
         elif self.bounds is None or ranges != self._ranges:
-            self.bounds = await self._compute_bounds(positions)
+            self.bounds, self._bounded_ids = await self._compute_bounds(positions)
         self.adds, self.hub_names, self._ranges = adds, hub_names[:MAX_NAME_COUNT], ranges if adds else {}
         if self._ranges != self._stored_ranges:
             with contextlib.suppress(ReplayHubError):  # On a full disk, the next refresh tries again.
@@ -84,15 +91,17 @@ class AbandonedAdds:
                 break
         return adds[:MAX_ABANDONED_ADD_COUNT]
 
-    async def _compute_bounds(self, positions: BitMap64) -> SegmentFilter:
-        """Return a narrow filter that matches every add at `positions`."""
+    async def _compute_bounds(self, positions: BitMap64) -> tuple[SegmentFilter, list[str]]:
+        """Return a narrow filter that matches every add at `positions`, and their IDs."""
+        segment_ids: list[str] = []
         names: set[tuple[str, str, str]] = set()
         since, until = math.inf, -math.inf
         async for page_adds in self._iterate_pages(positions):
             for add in page_adds:
+                segment_ids.append(add.id)
                 names.add((add.task, add.site, add.agent))
                 since = min(since, add.time if add.earliest_time is None else add.earliest_time)
                 until = max(until, math.nextafter(add.time, math.inf))
         columns = [sorted({item[index] for item in names}) for index in range(3)]
         tasks, sites, agents = (column if len(column) <= MAX_NAME_COUNT else None for column in columns)
-        return SegmentFilter(tasks, sites, agents, since, until)
+        return SegmentFilter(tasks, sites, agents, since, until), segment_ids

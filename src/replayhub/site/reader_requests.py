@@ -37,7 +37,7 @@ class ReaderRequests:
     async def handle_sample(self, _principal: Principal, request: SampleSegments) -> list[Delivery]:
         lost, cache = self._lost_segments, self._node.cache
         unreadable_ids = {key for key in lost.list_unavailable() if key in lost and key not in cache}
-        unreadable_ids.update(add.id for add in self._abandoned.adds if add.id not in cache)
+        unreadable_ids.update(self._abandoned.list_uncached_ids())
         excluded_ids = unreadable_ids | self._get_rejected_ids(request.agent)
         # If all hubs are up, a failure is transient. If none is, replacements would restrict the sample to the cache.
         is_partial_outage = {link.is_up for link in self._node.links} == {False, True}
