@@ -84,6 +84,18 @@ def test_discard_outlasts_the_drains_of_both_hubs_that_store_it(world, monkeypat
     assert sum(bool(get_report(world, hub).discards) for hub in world.hubs) >= 1 + follows_peers
 
 
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_invalid_report_of_another_site_does_not_stop_the_handover(world, monkeypatch):
+    discard_without_hubs(world, monkeypatch, world.hubs[2:])
+    for hub in world.hubs:
+        monkeypatch.setattr(hub.node.catalog.settings, "list_site_names", lambda: ["other", world.site.name])
+        world.run_coroutine(hub.node.database.execute("INSERT INTO site_reports VALUES ('other', 0, x'c1')"), hub)
+    for hub in world.hubs[:2]:
+        drain_hub(world, hub)
+    world.advance_time(10)
+    assert all(get_report(world, hub).discards for hub in world.hubs)
+
+
 def create_drained_copier(copier):
     copy_reports = copier.copy_reports
 

@@ -46,7 +46,9 @@ class ReportCopier:
 
     async def copy_reports(self, link: HubLink) -> bool:
         """Store those reports of `link` that are later than this hub's. Return False if a retry may copy more."""
+        is_complete = True
         for site_name in self._node.catalog.settings.list_site_names():
+            copy = None
             try:
                 if copy := await link.channel.call(CopySiteReport(site_name)):
                     await self._reports.adopt_copy(site_name, copy)
@@ -54,5 +56,7 @@ class ReportCopier:
                 break
             except ReplayHubError as error:
                 logger.info("Cannot copy the report of %s from %s: %s", site_name, link.name, error)
-                return False
-        return True
+                if copy is None:  # The request failed. Each further one could take a full timeout.
+                    return False
+                is_complete = False
+        return is_complete
