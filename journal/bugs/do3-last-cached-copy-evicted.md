@@ -16,3 +16,7 @@
 A node can evict a copy before it learns of the loss. No bounded cache can avoid that: both replicas can be lost unnoticed,
 or between a hub's confirmation and the eviction, and the node's state is then the same as without the loss. That takes two
 simultaneous losses, which P2 excludes. `tests/known_issues/test_repair_faults.py` shows it.
+
+**Failed attempt:** before each eviction, the site asked the hubs for the segment, and kept it unless one had it. That test
+passed, but a variant that deleted both replicas just after the answer still lost the copy. A site that reached no hub could
+evict nothing, so `test_site_keeps_its_copy_while_hubs_refuse_the_upload[True]` failed.
