@@ -10,9 +10,9 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - A relayed cap vote shares one timeout of 3 s with its relay, so a stalled hub behind the relay may cost both votes.
 - A hub may keep serving an unreadable replica, as in [GC3](bugs/gc3-damaged-replica-served.md), if its disk has no space for a replacement.
 - On a full disk, `damaged.pending` may be written without its count. Two catalogs that could complete each other would then need the operator.
-- A hub that is killed in `copy_for_salvage` keeps a partial `damaged.db`. Its next start should write the whole copy to
-  `damaged-later.db`, which no salvage reads, and lose the commit count.
-- If copying one site's report always fails, `copy_reports` never reaches the sites after it.
+- A hub that is killed between writing `damaged.pending` and removing `marker` should keep a whole `damaged.db`, but lose its
+  commit count. If another hub is recovering too, it then needs the operator.
+- A kill between the renames in `quarantine_files` may separate a damaged log from a database that opens without it.
 
 ## The operator's commands
 

@@ -7,7 +7,7 @@ from pathlib import Path
 import apsw
 import pytest
 
-from replayhub.catalog.damaged_catalog import read_streams, read_text_value
+from replayhub.catalog.damaged_catalog import infer_streams, read_text_value
 from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.page_checksums import PAGE_BYTES, open_connection
 from replayhub.catalog.records import Kind
@@ -57,16 +57,17 @@ def test_full_hub_serves_a_segment_after_a_large_unrelated_prune(world, monkeypa
     assert world.run_coroutine(read_segment(), world.site)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HD6: streams are verified only through node_state")
-def test_streams_are_salvaged_without_node_state(start_network):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HD6: only streams and its index name a record's stream")
+def test_streams_are_salvaged_without_their_table_and_its_index(start_network):
     hub = start_network(2, 0).hubs[0]
     hub.channel.call(PruneSegments(["ab" * 32], "recall"))
-    [(page_number,)] = hub.execute_sql("SELECT rootpage FROM sqlite_schema WHERE name = 'node_state'")
+    page_numbers = hub.execute_sql("SELECT rootpage FROM sqlite_schema WHERE tbl_name = 'streams'")
     path = hub.data_path / "catalog.db"
     owner = read_text_value(path, "owner")
-    if not read_streams(path, owner, None).streams:
+    if not infer_streams(path, owner):
         pytest.fail("The intact catalog has no streams.")
     with path.open("r+b") as file:
-        file.seek((page_number - 1) * PAGE_BYTES)
-        file.write(bytes(512))
-    assert read_streams(path, owner, None).streams
+        for (page_number,) in page_numbers:
+            file.seek((page_number - 1) * PAGE_BYTES)
+            file.write(bytes(512))
+    assert infer_streams(path, owner)

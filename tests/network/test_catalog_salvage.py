@@ -2,7 +2,10 @@
 
 import contextlib
 import shutil
+import signal
 import sqlite3
+import subprocess
+import sys
 
 import pytest
 
@@ -18,6 +21,11 @@ from tests.network.test_membership import add_hub
 
 TASKS = ["heart", "liver", "lungs", "spine"]
 PRUNED_ID = "ab" * 32
+KILLED_SERVE = """
+import runpy, shutil, signal
+shutil.copyfile = lambda *_paths: signal.raise_signal(signal.SIGKILL)
+runpy.run_module("replayhub", run_name="__main__")
+"""
 
 
 @pytest.fixture
@@ -39,11 +47,23 @@ def stopped_network(running_network):
     return network, ids
 
 
+def find_root_offset(path, table):
+    with contextlib.closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as connection:
+        [(page_number,)] = connection.execute("SELECT rootpage FROM sqlite_schema WHERE name = ?", (table,))
+    return (page_number - 1) * PAGE_BYTES
+
+
 def damage_record(hub, content):
     path = hub.data_path / "catalog.db"
-    with contextlib.closing(sqlite3.connect(f"file:{path}?immutable=1", uri=True)) as connection:
-        [(page_number,)] = connection.execute("SELECT rootpage FROM sqlite_schema WHERE name = 'records'")
-    damage_database(path, path.read_bytes().index(content, (page_number - 1) * PAGE_BYTES) + 1)
+    damage_database(path, path.read_bytes().index(content, find_root_offset(path, "records")) + 1)
+
+
+def erase_root_page(hub, table):
+    path = hub.data_path / "catalog.db"
+    offset = find_root_offset(path, table)
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes(PAGE_BYTES))
 
 
 def start_hubs(network):
@@ -107,6 +127,49 @@ def test_record_that_no_hub_can_read_is_given_up_only_by_the_operator(stopped_ne
     assert any(hub.get_segment_path(ids["liver"]).exists() for hub in network.hubs)
 
 
+@pytest.mark.parametrize("table", ["streams", "node_state"])
+def test_accepted_loss_keeps_the_records_and_their_dots_without_a_table(running_network, table):
+    network, ids = running_network
+    with network.open_agent("learner") as learner:
+        pull_segments(learner, len(ids))
+        checkpoint = learner.state_dict()
+    network.sites[0].wipe_data()
+    for hub in network.hubs:
+        hub.stop()
+    for hub in network.hubs:
+        erase_root_page(hub, table)
+    start_hubs(network)
+    check_hubs_wait(network, "cannot tell what its damaged catalog held")
+
+    for hub in network.hubs:
+        accept_loss(hub)
+
+    check_catalogs(network, ids.values())
+    network.sites[0].restart("--rebuild")
+    learner = network.open_agent("learner")
+    learner.load_state_dict(checkpoint)
+    assert not list(learner.pull(timeout=2))
+
+
+def test_accepted_loss_ignores_a_foreign_catalog_whose_owner_is_unreadable(stopped_network, start_network):
+    foreign_hub = stopped_network[0].hubs[0]
+    erase_root_page(foreign_hub, "node_state")
+    network = start_network(2, 0)
+    for hub in network.hubs:
+        hub.stop()
+        shutil.copyfile(foreign_hub.data_path / "catalog.db", hub.data_path / "catalog.db")
+    start_hubs(network)
+    check_hubs_wait(network, "cannot tell what its damaged catalog held")
+
+    for hub in network.hubs:
+        accept_loss(hub)
+
+    for hub in network.hubs:
+        hub.wait_until_ready()
+    for hub in network.hubs:
+        assert hub.list_segment_ids() == hub.channel.call(LookUpSegments([PRUNED_ID])).pruned_ids == []
+
+
 def test_hub_with_an_unreadable_catalog_recovers_from_a_salvaged_one(stopped_network):
     network, ids = stopped_network
     network.hubs[0].damage_database()
@@ -145,6 +208,22 @@ def test_hubs_salvage_the_commits_after_a_damaged_log_frame(running_network, off
     start_hubs(network)
 
     check_catalogs(network, ids.values())
+
+
+def test_hubs_salvage_their_logs_after_a_kill_during_the_copy(running_network):
+    network, ids = running_network
+    for node in (*network.sites, *network.hubs):
+        node.kill()
+    for hub in network.hubs:
+        damage_database(hub.data_path / "catalog.db-wal", WAL_HEADER_BYTES + FRAME_BYTES - 100)
+        process = subprocess.run(
+            [sys.executable, "-c", KILLED_SERVE, "hub", "serve", hub.config_path], timeout=60, check=False
+        )
+        assert process.returncode == -signal.SIGKILL
+    start_hubs(network)
+
+    check_catalogs(network, ids.values())
+    assert not list(network.directory.glob("*/data/damaged-*"))
 
 
 def test_second_log_salvage_ignores_the_frames_that_the_first_one_dropped(start_network):

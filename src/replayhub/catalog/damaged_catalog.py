@@ -1,4 +1,4 @@
-"""Reads what is left of a damaged catalog. Page checksums are ignored, and every row is verified by its own."""
+"""Reads what is left of a damaged catalog. A record is verified by its own checksum, whatever its page's says."""
 
 import contextlib
 from collections.abc import Iterator
@@ -40,9 +40,9 @@ def _raise_damage(description: str) -> NoReturn:
 
 
 @contextlib.contextmanager
-def _open_unchanged(path: Path) -> Iterator[apsw.Connection]:
+def _open_unchanged(path: Path, vfs_name: str | None = None) -> Iterator[apsw.Connection]:
     """Open a database with its write-ahead log. This writes no page, and needs no space for a `-shm` file."""
-    with contextlib.closing(apsw.Connection(str(path), flags=apsw.SQLITE_OPEN_READWRITE)) as connection:
+    with contextlib.closing(apsw.Connection(str(path), apsw.SQLITE_OPEN_READWRITE, vfs_name)) as connection:
         connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
         connection.execute("PRAGMA locking_mode = exclusive; PRAGMA query_only = on").fetchall()
         connection.pragma("cell_size_check", "on")
@@ -63,6 +63,26 @@ def read_streams(path: Path, owner: str, last_commit_count: int | None) -> Damag
             is_complete = is_latest and disk is not None and not disk.is_recovering
             return DamagedStreams([DamagedStream(*row) for row in stream_rows], is_complete)
     return DamagedStreams()
+
+
+def infer_streams(path: Path, owner: str) -> list[DamagedStream]:
+    """Return the streams without the tables `streams` and `node_state`, unless the catalog names another `owner`.
+
+    The index of `streams.id` also maps each number to its ID, and a stream's last record is a lower bound of its head.
+    Page checksums verify both. The caller must establish that the catalog is of this network.
+    """
+    streams: list[DamagedStream] = []
+    if read_text_value(path, "owner") in {None, owner}:
+        with contextlib.suppress(*_READ_ERRORS), _open_unchanged(path, VFS_NAME) as connection:
+            reader = Reader(connection, _raise_damage)
+            for number, stream in reader.query("SELECT number, id FROM streams INDEXED BY sqlite_autoindex_streams_1"):
+                bounds = rows.create_position(number, 0), rows.create_position(number + 1, 0)
+                with contextlib.suppress(*_READ_ERRORS):
+                    [(head,)] = reader.query(
+                        "SELECT max(position) - ?1 FROM records WHERE position BETWEEN ?1 AND ?2", *bounds
+                    )
+                    streams.append(DamagedStream(number, stream, head or 0, 0))
+    return streams
 
 
 def read_text_value(path: Path, key: str) -> str | None:

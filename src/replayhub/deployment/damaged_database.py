@@ -42,6 +42,9 @@ class DamagedDatabase:
     def read_streams(self) -> DamagedStreams:
         return damaged_catalog.read_streams(self.path, self._owner, self.read_commit_count())
 
+    def infer_streams(self) -> list[DamagedStream]:
+        return damaged_catalog.infer_streams(self.path, self._owner)
+
     def read_records(self, stream: DamagedStream, sequences: range) -> Bodies:
         return damaged_catalog.read_records(self.path, stream, sequences)
 
@@ -54,18 +57,26 @@ class DamagedDatabase:
         return target_path
 
     def copy_for_salvage(self, database_path: Path, commit_count: int) -> None:
-        """Copy a hub's closed database, with the commits that SQLite drops from its write-ahead log."""
-        target_path = self._prepare_target(commit_count, is_hub=True)
+        """Copy a hub's closed database, with the commits that SQLite drops from its write-ahead log.
+
+        The salvage becomes pending only after the copy, so the start that follows an interruption simply repeats it.
+        """
+        copy_path = self._directory / "damaged-partial.db"
+        _delete_database(copy_path)  # The original is unchanged until this method returns.
+        if not self.is_pending():
+            _delete_database(self.path)  # An earlier recovery has accounted for it, and the copy may need its space.
         try:
             log = recompute_log_checksums(Path(f"{database_path}-wal").read_bytes())
-            for path in (target_path, log_path := Path(f"{target_path}-wal")):
+            for path in (copy_path, log_path := Path(f"{copy_path}-wal")):
                 path.touch(mode=0o600)  # It holds a key.
             log_path.write_bytes(log)
-            shutil.copyfile(database_path, target_path)
-            for path in (log_path, target_path, self._directory):
+            shutil.copyfile(database_path, copy_path)
+            for path in (log_path, copy_path):
                 sync_path(path)
         except OSError:  # The log is deleted or the disk is full. `damaged.pending` still requires intact peers.
-            _delete_database(target_path)
+            _delete_database(copy_path)
+        self.quarantine_files(copy_path, commit_count, is_hub=True)
+        sync_path(self._directory)
 
     def _prepare_target(self, commit_count: int, *, is_hub: bool) -> Path:
         """Mark a hub's salvage as pending, and return the path for the damaged database."""
