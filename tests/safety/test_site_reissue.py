@@ -4,7 +4,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from replayhub.errors import ConflictError
+from replayhub.transport.messages.access import InviteSite
 from replayhub.transport.messages.replication import GetSiteReport, ReportCopy, StoreSiteReport
+from replayhub.transport.tokens import hash_token
 from tests.harness import get_sorted_ids, pull_segments
 
 
@@ -59,6 +62,19 @@ def test_report_of_0_1_0_for_a_reissued_site_stays_valid_only_if_every_reissue_k
     for should_keep_cursors in keep_flags:
         world.reissue_site_token(should_keep_cursors=should_keep_cursors)
     assert bool(reports.list_sites()) == all(keep_flags)
+
+
+def test_site_add_does_not_replace_an_unused_join_code_that_keeps_cursors(world):
+    hub, name, agent = world.hubs[0], world.site.name, world.open_agent(auto_commit=True)
+    world.add_segments(2)
+    pull_segments(agent, 2)
+    world.advance_time(10)
+    world.call_node(hub, InviteSite(name, hash_token("unused"), 600, is_reissue=True, should_keep_cursors=True))
+    with pytest.raises(ConflictError, match="site reissue"):
+        world.call_node(hub, InviteSite(name, hash_token("added"), 600))
+    world.reissue_site_token(should_keep_cursors=True)
+    world.rebuild_site()
+    assert get_sorted_ids(world.open_agent().pull()) == []
 
 
 def test_rejections_outlast_a_reissue_and_rebuild(world):

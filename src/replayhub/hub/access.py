@@ -42,6 +42,11 @@ class AccessRequests:
             raise ConflictError(
                 f"The name {request.name} is or was in use. Choose another one, or run 'replayhub site reissue'."
             )
+        elif existing and existing.invitation and existing.invitation.trusted_root_hashes:
+            raise ConflictError(
+                f"{request.name} has an unused join code that keeps its agents' cursors. For another code, run "
+                f"'replayhub site reissue {request.name} --keep-cursors'."
+            )
         self._check_not_revoked(request.name)
         self._check_unused(request.token_hash)
         # Only this hub redeems the invitation, so its own clock sets the expiry time.
