@@ -101,3 +101,14 @@ def test_narrowed_recall_names_only_the_unlisted_uploads_of_its_tasks_and_agents
         assert segment.id in network.run_admin_cli(*recall, selector, expected_exit_code=1).stderr
     for selector in ("--task=brain", "--agent=other"):
         assert segment.id not in network.run_admin_cli(*recall, selector).stderr
+
+
+def test_recall_of_given_ids_names_no_other_unlisted_upload(start_network):
+    network = start_network(2, 1)
+    [saved_id] = publish_saved(network.open_agent("writer"), task="liver")
+    segment = store_unlisted_replicas(network)
+
+    for selector in ("--site=site-1", "--task=liver"):
+        recall = "prune", "--dry-run", selector, saved_id
+        assert segment.id not in network.run_admin_cli(*recall).stderr
+        assert segment.id in network.run_admin_cli(*recall, segment.id, expected_exit_code=1).stderr

@@ -108,6 +108,8 @@ def command(
                 unlisted_uploads = find_unlisted_uploads(client, hub, sites, tasks, agents)
             elif not min_age_seconds:
                 unlisted_uploads = find_refused_uploads(client, segment_filter)
+            if unlisted_uploads and explicit_ids is not None:
+                unlisted_uploads.segment_ids = {item for item in unlisted_uploads.segment_ids if item in explicit_ids}
             incompleteness = catch_up_catalog(hub)
             if incompleteness and (names := client.fetch_status(hub.name).unanswered_hubs):
                 raise UnavailableError(
