@@ -19,8 +19,6 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - `prune` omits the IDs of uncertain time if `--expect-count` differs or hubs are absent. At a hub of an earlier release,
   it may call a segment uncertain that arrived between its two scans.
 - `ReplayhubSiteSilent` probably fires for a suspended site: a tester saw its `report_age_seconds` series.
-- `site add NAME` after an unused code of `site reissue --keep-cursors` should void the cursors, because it drops the trusted hashes.
-- `hub import` does not name a site that only the imported disk knows, and `prune --site` should refuse that name.
 - After a command that could not write `admin.toml.versions/`, a later one that can may choose a version that is no higher,
   and does not read it back ([RA4](bugs/ra4-earlier-resume-beats-suspension.md)).
 - While a hub is down, one damaged catalog makes `verify` skip the replicas of all hubs.

@@ -89,6 +89,15 @@ def test_import_fails_until_abandoned_changes_are_repeated(network, tmp_path):
     assert import_directory(network, network.hubs[2])["errors"] == {}
 
 
+def test_import_fails_until_an_abandoned_site_is_added_again(network):
+    network.run_admin_cli("site", "add", "site-9")
+    abandon_running_hubs(network)
+
+    assert list(import_directory(network, network.hubs[2], expected_exit_code=1)["errors"]) == ["site add site-9"]
+    network.run_admin_cli("site", "add", "site-9")
+    assert import_directory(network, network.hubs[2])["errors"] == {}
+
+
 def test_import_reads_an_intact_quarantined_file(network):
     [segment_id], hub = publish_saved(network.open_agent("writer")), network.hubs[2]
     wait_until(lambda: segment_id in hub.list_segment_ids())

@@ -10,6 +10,10 @@ _ACCESS_COMMANDS = {"active": "resume", "suspended": "suspend", "revoked": "revo
 def find_abandoned_commands(network: Settings, disk: Settings) -> Iterator[str]:
     """Yield a command for each setting of `disk` that would override a different value in `network`."""
     merged = Settings([*network.list_settings(), *disk.list_settings()])
+    for name, credential in merged.get_all(Credential).items():
+        is_unknown_site = credential.role == "site" and not network.get(Credential, name)
+        if is_unknown_site and merged.get_access_state(name) != "revoked":
+            yield f"site add {name}"
     for name, credential in network.get_all(Credential).items():
         state, epoch = merged.get_access_state(name), merged.get_all(Credential)[name].epoch
         if epoch > credential.epoch and credential.role == "site" and state != "revoked":
