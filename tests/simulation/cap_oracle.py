@@ -32,7 +32,7 @@ def get_active_caps(settings):
 class Change:
     hub_name: str
     has_consent: bool
-    is_dead_removal: bool
+    is_dead_removal: bool  # And the hub still has its share.
     protected_bytes: float
     is_harmless: bool  # It is no reduction, or it was found to prune nothing. Another change's consent may override it.
     base_cap_bytes: float  # The cap before the hub's first reduction that is not harmless.
@@ -40,16 +40,6 @@ class Change:
     previous_caps: dict  # Of the hubs that had started.
     saved_ids: set  # Before it.
     informed_names: set = dataclasses.field(default_factory=set)
-    superseding_changes: set = dataclasses.field(default_factory=set)  # Their authors needed no share of this dead hub.
-
-
-def is_share_superseded(removal, changes):
-    """Return whether the limit held without the dead hub until a later change, which now protects the same bytes.
-
-    The author of that change must have applied each of `changes` that is earlier than `removal` or concurrent with it.
-    """
-    unaware_changes = {change for change in changes if removal not in change.previous_changes}
-    return any(unaware_changes <= change.previous_changes for change in removal.superseding_changes)
 
 
 class CapOracle:
@@ -76,9 +66,10 @@ class CapOracle:
             previous_caps={name: size for name, size in caps.items() if size} | {record.name: old_cap_bytes},
             saved_ids=set(saved_ids),
         )
+        # A dead hub's share ends if this author's limit holds without it, also for reductions that are concurrent with
+        # the removal: they count as later. As after a drain, the segments must still fit any lower limit.
         for change in changes:
-            if change.is_dead_removal and change.protected_bytes <= compute_limit(caps):
-                change.superseding_changes.add(self._changes[record])
+            change.is_dead_removal &= change.protected_bytes > compute_limit(caps)
 
     def observe_drain_end(self, record, settings):
         self._changes[record] = self._changes.get(settings.get(HubMember, record.name))
@@ -87,8 +78,6 @@ class CapOracle:
         """Lower the protection of the changes that a hub has applied, as far as R10 allows."""
         caps, changes = get_active_caps(settings), self._list_changes(settings)
         limit_bytes = compute_limit(caps)
-        for change in changes:
-            change.is_dead_removal &= not is_share_superseded(change, changes)
         dead_caps = {item.hub_name: item.previous_caps[item.hub_name] for item in changes if item.is_dead_removal}
         for change in changes:
             change.informed_names.add(hub_name)

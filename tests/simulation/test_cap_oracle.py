@@ -8,7 +8,7 @@ import pytest
 from replayhub.errors import ConflictError
 from replayhub.hub import capacity
 from replayhub.transport.messages.admin import RemoveHub
-from tests.harness.caps import LARGE_CAP, SMALL_CAP, add_hub, remove_dead_hub, restart_hubs
+from tests.harness.caps import LARGE_CAP, SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs
 from tests.harness.scripted_world import run_script
 from tests.simulation.oracle import ViolationError
 
@@ -50,14 +50,28 @@ async def lower_caps_after_a_removal_that_lowered_the_limit(world, hub_options):
 
 
 async def lower_a_cap_concurrently_with_a_removal(world, hub_options):
-    """Each change alone keeps the limit of 90,000 bytes, and so does the lower cap if hub-4 keeps its share."""
+    """Either change alone leaves two uncapped hubs. No author applies the removal first, so hub-4 keeps its share."""
+    await restart_hubs([world.hubs[0], *world.hubs[3:]], hub_options, {"storage_cap": None})
     await restart_hubs(world.hubs[1:3], hub_options, SMALL_CAP)
     world.partition_machines(world.hubs[:2])
     await remove_dead_hub(world, world.hubs[4], abandon_last_copies=True)
     await restart_hubs(world.hubs[3:], hub_options, SMALL_CAP)
+    assert [get_limit(hub) for hub in world.hubs] == [None] * 4
     world.network.dropped_pairs.clear()
     await asyncio.sleep(20)
     await world.save_segments(20)
+
+
+async def lower_a_cap_below_the_segments_while_a_raise_ends_a_share(world, hub_options):
+    await restart_hubs([world.hubs[0], *world.hubs[3:]], hub_options, {"storage_cap": None})
+    await restart_hubs(world.hubs[1:3], hub_options, SMALL_CAP)
+    await world.save_segments(20)
+    world.partition_machines(world.hubs[:2])
+    await remove_dead_hub(world, world.hubs[4], abandon_last_copies=True)
+    await restart_hubs(world.hubs[1:2], hub_options, SMALL_CAP | {"storage_cap": 11_000})
+    await restart_hubs(world.hubs[3:], hub_options, SMALL_CAP)
+    world.network.dropped_pairs.clear()
+    await asyncio.sleep(20)
 
 
 @pytest.mark.parametrize(
@@ -69,6 +83,7 @@ async def lower_a_cap_concurrently_with_a_removal(world, hub_options):
         (lower_caps_below_the_segments_after_a_harmless_removal, 3),
         (lower_caps_after_a_removal_that_lowered_the_limit, 4),
         (lower_a_cap_concurrently_with_a_removal, 5),
+        (lower_a_cap_below_the_segments_while_a_raise_ends_a_share, 5),
     ],
 )
 def test_oracle_rejects_a_prune_without_consent(hub_options, monkeypatch, apply_changes, hub_count):
