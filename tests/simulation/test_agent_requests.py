@@ -7,7 +7,7 @@ import pytest
 
 from replayhub.errors import AuthenticationError, LimitExceededError, UnavailableError
 from replayhub.site import pull_scan
-from replayhub.transport.messages.agent import OpenAgent, Pull
+from replayhub.transport.messages.agent import CountPending, OpenAgent, Pull
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.reader import SampleSegments
 from tests.harness.scripted_world import run_script
@@ -49,6 +49,24 @@ def test_repeated_batch_names_the_selected_site(site_name):
         return [(await channel.call(request)).deliveries[0].segment.site for _ in range(2)]
 
     assert run_script(run_scenario, hub_count=4, site_count=3) == [site_name] * 2
+
+
+@pytest.mark.parametrize("site_name", ["site-1", "site-2"])
+def test_pending_count_of_a_site_includes_segments_that_another_site_published_too(site_name):
+    async def run_scenario(world):
+        channel = world.create_channel(world.sites[0])
+        world.partition_machines(world.hubs[:2])  # Each side then records its own adds.
+        await asyncio.sleep(5)
+        for upload in map(world.create_upload, range(3)):
+            for index in (1, 2):
+                await upload_to_hub(world, upload, index)
+        world.network.dropped_pairs.clear()
+        await world.wait_until_settled()
+        await channel.call(OpenAgent("learner", "session"))
+        batch = await channel.call(Pull("learner", "session", 1, 1, 1, wait_seconds=5, sites=[site_name]))
+        return len(batch.deliveries), await channel.call(CountPending("learner", "session", sites=[site_name]))
+
+    assert run_script(run_scenario, hub_count=4, site_count=3) == (1, 2)
 
 
 def test_samples_omit_a_lost_segment():

@@ -35,6 +35,11 @@ class Candidate(NamedTuple):
     def positions(self) -> list[int]:
         return list(self.adds)
 
+    @property
+    def selected_position(self) -> int:
+        """The position of `add`, which the pull's filter matches."""
+        return next(position for position, add in self.adds.items() if add is self.add)
+
 
 class PullScan:
     """Each position listed at the start is in one of: unexamined, the window, deferred, lost, skipped, delivered."""
@@ -174,7 +179,7 @@ class PullScan:
     def request_downloads(self, limit: int) -> None:
         """Defer the candidates whose download has failed, and request the next ones, as far as the cache allows."""
         for segment_id in [key for key in self._window if key in self._lost_ids and key not in self._cache]:
-            self.lost.add(self._window.pop(segment_id).positions[0])
+            self.lost.add(self._window.pop(segment_id).selected_position)
         for segment_id in list(filter(self._prefetcher.has_failed_recently, self._window)):
             self._deferred.update(self._window.pop(segment_id).positions)
         jobs: list[Job] = []
@@ -211,7 +216,7 @@ class PullScan:
         return len(candidates) + max(0, len(positions) - EXACT_PENDING_COUNT)
 
     def _get_remaining(self) -> BitMap64:
-        return self._unexamined | self._deferred | BitMap64([item.positions[0] for item in self._window.values()])
+        return self._unexamined | self._deferred | BitMap64([item.selected_position for item in self._window.values()])
 
 
 def _split_by_stream(positions: BitMap64) -> list[range]:
