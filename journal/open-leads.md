@@ -60,7 +60,6 @@ Most of these were seen once, on an overloaded machine.
 - After the discard of a repeat, `outbox discard --all` keeps asking for a prune of the saved segment.
 - While the outbox's records cannot be listed, `status` and `doctor` advise `outbox list`, which is refused.
 - After an accepted loss of records, `status` showed 14 uncommitted segments and a prefetch backlog of 14, for 8 segments.
-- A sample with `timeout=20` raised after 30 s when two hubs were paused just as it began.
 - A site whose `data/cache` was deleted was not ready after 60 s while two of five hubs were down. It was probably recovering.
 
 ## Cases that no tester ran on real processes

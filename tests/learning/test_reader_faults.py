@@ -129,6 +129,17 @@ def test_read_that_always_fails_at_the_same_offset_times_out(read_from_site, upt
         read_from_site(RestartingSite([uptime_seconds] * 1000))
 
 
+def test_read_without_progress_ends_at_its_timeout(read_from_site):
+    def call_stalled_site(request, _timeout_seconds):
+        return [delivery] if isinstance(request, SampleSegments) else delivery
+
+    site = RestartingSite([1000])
+    delivery, site.call = site.call(None, 0), call_stalled_site
+    with pytest.raises(UnavailableError):
+        read_from_site(site)
+    assert site.time == 20
+
+
 def test_interrupted_transfer_from_the_site_is_retried_after_its_timeout(read_from_site):
     def send_slowly():
         for offset in range(5):

@@ -5,13 +5,11 @@ from collections.abc import Iterator
 from typing import Self
 
 from replayhub.client.connection import MAX_RETRY_SECONDS, Deadline, clamp_socket_timeout
-from replayhub.client.segments import Segment, read_segment
+from replayhub.client.segments import MIN_READ_TIMEOUT_SECONDS, Segment, read_segment
 from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.transport.messages.agent import CountPending, Delivery
 from replayhub.transport.messages.reader import LocateSegment
-
-MIN_READ_TIMEOUT_SECONDS = 2.0
 
 
 class PullIterator(Iterator[Segment]):

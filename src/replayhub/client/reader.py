@@ -13,7 +13,7 @@ from replayhub.client.arguments import (
     validate_count,
 )
 from replayhub.client.connection import Deadline, NodeConnection
-from replayhub.client.segments import ReadProgress, Segment, read_segment
+from replayhub.client.segments import MIN_READ_TIMEOUT_SECONDS, ReadProgress, Segment, read_segment
 from replayhub.errors import NotFoundError, OverloadedError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.names import is_segment_id, validate_segment_id
 from replayhub.transport.messages.agent import Delivery
@@ -125,5 +125,6 @@ class Reader:
         return self._connection.retry(read_sample, deadline)
 
     def _read_delivery(self, delivery: Delivery, progress: ReadProgress) -> Segment:
-        data = read_segment(self._connection.channel, delivery, INACTIVITY_TIMEOUT_SECONDS, progress)
+        timeout_seconds = min(max(self._timeout_seconds, MIN_READ_TIMEOUT_SECONDS), INACTIVITY_TIMEOUT_SECONDS)
+        data = read_segment(self._connection.channel, delivery, timeout_seconds, progress)
         return Segment(delivery.segment, data)

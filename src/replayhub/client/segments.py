@@ -16,6 +16,7 @@ from replayhub.transport.messages.reader import LocateSegment
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.status import SegmentEntry
 
+MIN_READ_TIMEOUT_SECONDS = 2.0
 PROGRESS_TIMEOUT_SECONDS = 2.0
 
 
