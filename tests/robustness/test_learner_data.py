@@ -4,6 +4,7 @@ import ctypes
 import itertools
 import mmap
 import random
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -107,6 +108,9 @@ def test_signals_in_a_pull_loop_skip_and_repeat_nothing(shared_network, unique_n
         agent.rewind()
 
 
+@pytest.mark.xfail(
+    sys.version_info[:2] == (3, 14), run=False, reason="KC5: an interrupt can leak the lock, and this test then hangs"
+)
 def test_signals_and_threads_leave_a_replay_buffer_consistent():
     buffer, generator, indices = ReplayBuffer(8 * 200), random.Random(0), itertools.count()
 
