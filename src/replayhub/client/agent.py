@@ -67,6 +67,8 @@ class Agent:
         self.name = validate_name(name, "agent")
         if start not in (None, "all", "now"):
             start = validate_count(start, 'start, unless it is "all" or "now",', maximum=MAX_START_COUNT)
+        if not isinstance(kit, str | os.PathLike):
+            raise InvalidRequestError(f"kit must be the path of an agent.toml, not {kit!r}.")
         self._kit_path = Path(kit).expanduser().absolute()
         self._connection = replace(NodeConnection.from_agent_kit(kit, timeout), logs_retries=True)
         self.site = next(iter(self._connection.channel.kit.urls))
@@ -105,6 +107,10 @@ class Agent:
         receipt = publish_segment(self._connection, self.name, arrays, task, self._session.id)
         self._session.published_ids.append(receipt.segment_id)
         self._unconfirmed.add_receipt(receipt)
+        if receipt.segment_id in self._session.unyielded:  # Otherwise, a pull in another thread must not delay this.
+            with self._channel.hold_session():
+                # A commit may cover it: the site hands no agent a segment that it has published.
+                self._session.unyielded.pop(receipt.segment_id, None)
         return receipt
 
     def flush(self, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:

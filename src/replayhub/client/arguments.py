@@ -14,6 +14,8 @@ DEFAULT_BALANCE = ("task", "site")
 def normalize_tasks(tasks: str | Iterable[str] | None) -> list[str] | None:
     if tasks is None:
         return None
+    if not isinstance(tasks, Iterable):
+        raise InvalidRequestError(f"tasks must be a task name or an iterable of them, not {tasks!r}.")
     return sorted({validate_name(task, "task") for task in ([tasks] if isinstance(tasks, str) else tasks)})
 
 

@@ -107,6 +107,8 @@ class ReplayBuffer:
 
     def add_segment(self, segment: Segment) -> None:
         """Add a segment, unless the buffer already holds rows of it. Raise InvalidSegmentError for other columns."""
+        if not hasattr(segment, "arrays"):
+            raise InvalidRequestError(f"segment must be a Segment, not {type(segment).__name__}. See add_arrays.")
         time = segment.arrival_time if self.balance else None  # A pull yields cached segments before older ones.
         self._add_entry(segment.id, segment.task, segment.site, segment.arrays, time)
 
@@ -114,6 +116,8 @@ class ReplayBuffer:
         """Like `add_segment`, for what this agent published: a pull omits an agent's own segments."""
         if not all(isinstance(name, str) for name in (segment_id, task, site)):
             raise InvalidRequestError(f"segment_id, task and site must be strings, not {(segment_id, task, site)!r}.")
+        if not isinstance(arrays, Mapping):
+            raise InvalidRequestError(f"arrays must map column names to arrays, not be a {type(arrays).__name__}.")
         segment_id, task, site = map(str.__str__, (segment_id, task, site))  # A checkpoint can hold no subclass.
         # Until the next sample, it is also newer than the segments that are pulled after it.
         self._add_entry(segment_id, task, site, arrays, None, min_time=math.inf if self.balance else 0.0)
@@ -163,6 +167,8 @@ class ReplayBuffer:
 
         An episode ends with its segment, or at a row in which any of `end_columns` is true.
         """
+        if not isinstance(end_columns, Iterable):
+            raise InvalidRequestError(f"end_columns must be a sequence of column names, not {end_columns!r}.")
         length, names = validate_count(length, "length", minimum=1), tuple(end_columns)
         with self._lock:
             if (column_names := self._row_type.names) and not (names and set(column_names) >= set(names)):
@@ -207,7 +213,11 @@ class ReplayBuffer:
     def _draw_sample(
         self, strata: Mapping[StratumKey, RowQueue | SequenceStarts], count: int, seed: Seed, length: int | None = None
     ) -> ReplaySample:
-        count, generator = validate_count(count, "count", minimum=1), np.random.default_rng(seed)
+        count = validate_count(count, "count", minimum=1)
+        try:
+            generator = np.random.default_rng(seed)
+        except (TypeError, ValueError) as error:
+            raise InvalidRequestError(f"seed must be a non-negative integer or a Generator, not {seed!r}.") from error
         keys = sorted(filter(strata.get, strata))  # The result must not depend on strata that a checkpoint omits.
         if not keys:
             raise InvalidRequestError("The replay buffer is empty, or has no episode of that length. Add segments.")
