@@ -7,6 +7,7 @@ from tests.safety.test_fenced_agents import (
     commit_after_open_at_clone,
     load_after_replacement,
     open_at_rolled_back_site_and_restart,
+    rewind_at_rolled_back_site,
 )
 from tests.safety.test_reused_agent_names import load_checkpoint_of_removed_agent
 
@@ -53,3 +54,12 @@ def test_load_by_a_long_replaced_process_that_opened_offline_undoes_no_commit(wo
     world.advance_time(30)
     load_after_replacement(world, replaced_agent, open_count=17)
     assert not list(world.open_agent().pull())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LS2: the report cannot order the load and the snapshot")
+def test_offline_load_outlasts_a_restart_although_the_report_lists_no_session_of_the_disk(world):
+    rewind_at_rolled_back_site(world, open_count=17)
+    world.site.crash()
+    world.site.start()
+    world.advance_time(60)
+    assert len(list(world.open_agent().pull())) == 2

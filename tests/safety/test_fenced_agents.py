@@ -1,5 +1,8 @@
 """A site's recovery gives an agent's name to its latest process, and keeps the latest cursor."""
 
+import asyncio
+from unittest.mock import AsyncMock
+
 import pytest
 
 from replayhub import AgentFencedError
@@ -176,6 +179,47 @@ def test_load_by_a_replaced_process_at_a_rolled_back_site_undoes_no_commit(world
         replaced_agent.commit()
     owner.commit()
     assert not list(world.open_agent().pull())
+
+
+def test_later_open_does_not_keep_the_load_of_a_long_replaced_process_that_opened_offline(world):
+    world.site.take_backup()
+    world.roll_back_site()
+    replaced_agent = world.open_agent()
+    world.advance_time(30)
+    owner = load_after_replacement(world, replaced_agent, MAX_FENCED_SESSION_COUNT + 1, reopen_count=1)
+    assert not list(owner.pull())
+
+
+def rewind_at_rolled_back_site(world, open_count):
+    """Roll back `open_count` opens and a commit of 2 segments, and let a new process rewind offline."""
+    world.open_agent()
+    world.site.take_backup()
+    for _ in range(open_count):
+        agent = world.open_agent()
+    world.add_segments(2)
+    pull_segments(agent, 2)
+    agent.commit()
+    world.roll_back_site(offline_seconds=20)
+    world.open_agent().rewind()
+
+
+def test_offline_load_outlasts_a_later_open_although_the_report_lists_no_session_of_the_disk(world):
+    rewind_at_rolled_back_site(world, MAX_FENCED_SESSION_COUNT + 1)
+    world.open_agent()
+    world.advance_time(60)
+    assert len(list(world.open_agent().pull())) == 2
+
+
+@pytest.mark.parametrize("open_count", [1, MAX_FENCED_SESSION_COUNT + 1])
+def test_offline_load_outlasts_a_crash_at_the_end_of_the_recovery(world, monkeypatch, open_count):
+    rewind_at_rolled_back_site(world, open_count)
+    finish_recovery = AsyncMock(side_effect=asyncio.Event().wait)
+    monkeypatch.setattr(world.site.node.disk, "finish_recovery", lambda *_arguments: finish_recovery())
+    world.run_coroutine(world.wait_until(lambda: finish_recovery.await_count))
+    world.site.crash()
+    world.site.start()
+    world.advance_time(60)
+    assert len(list(world.open_agent().pull())) == 2
 
 
 def test_open_before_a_lost_disk_does_not_fence_a_later_owner_after_a_rollback(world):

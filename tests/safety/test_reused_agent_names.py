@@ -252,3 +252,26 @@ def load_checkpoint_of_removed_agent(world, rebuild_count):
 
 def test_removal_covers_a_checkpoint_that_no_process_has_presented_since_a_reissue(world):
     assert len(load_checkpoint_of_removed_agent(world, rebuild_count=1)) == 1
+
+
+@pytest.mark.parametrize("reopen_count", [0, 1])
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_offline_load_by_a_long_removed_process_skips_no_segment(world, is_replaced, reopen_count):
+    segment_ids, removed_agent = world.add_segments(2), world.open_agent()
+    pull_segments(removed_agent, 2)
+    removed_agent.commit()
+    checkpoint = removed_agent.state_dict()
+    world.site.take_backup()
+    for _ in range(is_replaced * MAX_FENCED_SESSION_COUNT):  # The removal then lists only the creation ID.
+        world.open_agent()
+    world.call_node(world.site, RemoveAgent("learner"))
+    for _ in range(MAX_FENCED_SESSION_COUNT + 1):
+        successor = world.open_agent()
+    world.roll_back_site(offline_seconds=20)
+    removed_agent.load_state_dict(checkpoint)
+    for _ in range(reopen_count):
+        successor = world.open_agent()
+    world.advance_time(60)
+    with pytest.raises(AgentFencedError):
+        removed_agent.commit()
+    assert get_sorted_ids(successor.pull()) == sorted(segment_ids)

@@ -107,15 +107,19 @@ class CursorMerger:
 
     def _has_opened(self, cursor: Cursor, report: SiteReport) -> bool:
         """Return whether the session of `cursor` was opened after this disk was rolled back or copied."""
-        if (session := cursor.session) is None:
+        if cursor.session is None:
             return False
         initial = self._initial_cursors.get(cursor.agent, Cursor(cursor.agent))
         if cursor.owner_id not in {initial.owner_id, initial.committer_id}:
             return True  # This process opened it.
-        # An earlier process may have, before its rollback check. If the snapshot had this session instead, the report
-        # lists it, unless a recovery has merged or lost that list since, or later sessions have displaced it.
-        history = report.histories.get(cursor.agent)
-        if history is None or report.recovery_count != self._disk.recovery_count:
+        return self._is_unreported(cursor, report)  # An earlier process may have, before its rollback check.
+
+    def _is_unreported(self, cursor: Cursor, report: SiteReport) -> bool:
+        """Return whether `report` proves that the session of `cursor`, from an unchecked disk, follows the snapshot."""
+        # If the snapshot had this session, the report lists it, unless a recovery has merged or lost that list since,
+        # or later sessions have displaced it.
+        session, history = cursor.session, report.histories.get(cursor.agent)
+        if session is None or history is None or report.recovery_count != self._disk.recovery_count:
             return False
         if not self._disk.has_started_with(report.disk.generation):  # A rebuild can repeat this disk's count.
             return False
@@ -132,13 +136,15 @@ class CursorMerger:
         """Return whether `cursor` is a checkpoint that the name's rightful owner loaded before the rollback check."""
         if cursor.session is None or (load := cursor.session.get_unchecked_load()) is None:
             return False
+        if (owner_id := shorten_session_id(load.id)) == cursor.owner_id:
+            return self._is_owner_later(cursor, report)
         # Later opens without a checkpoint have changed only the sessions, so judge those that `load` left.
-        owner_id = shorten_session_id(load.id)
-        fenced_ids = cursor.fenced_session_ids
-        if owner_id != cursor.owner_id:
-            fenced_ids = tuple(itertools.dropwhile(lambda key: key != owner_id, fenced_ids))[1:]
+        fenced_ids = tuple(itertools.dropwhile(lambda key: key != owner_id, cursor.fenced_session_ids))[1:]
         loaded = replace(cursor, session=load, owner_id=owner_id, fenced_session_ids=fenced_ids)
-        return self._is_owner_later(loaded, report)
+        # If the loading process opened before this start, only a complete list shows that nothing had replaced it.
+        initial_ids = self._initial_cursors.get(cursor.agent, Cursor(cursor.agent)).list_session_ids()
+        is_new = load.continued_id in fenced_ids and load.continued_id not in initial_ids
+        return (is_new or self._is_unreported(loaded, report)) and self._is_owner_later(loaded, report)
 
     def _describes_predecessor(self, report: SiteReport, cursor: Cursor) -> bool:
         """Return whether this site has removed the agent that `report` lists under the name of `cursor`."""
@@ -163,6 +169,8 @@ class CursorMerger:
                 cursor = replace(cursor, open_count=0)
             if _has_later_commit(cursor, history) or self._has_loaded(cursor, report):
                 committed = cursor.committed
+                # The merge ends the session that records a load. A repeated recovery needs the later revision instead.
+                cursor = replace(cursor, revision=max(cursor.revision, history.revision + 1))
             else:
                 cursor = replace(cursor, committer_id=history.committer_id)
             cursor = replace(cursor, open_count=max(cursor.open_count, history.open_count))
@@ -200,7 +208,9 @@ def _continues_fenced_session(cursor: Cursor, report: SiteReport) -> bool:
     history = report.histories.get(cursor.agent, AgentHistory())
     if (session := cursor.session) is None:
         return False
-    is_unlisted = is_displaced(session.continued_number, history.creation_id, history.open_count)
-    if session.continued_id not in history.fenced_ids and not is_unlisted:
+    number, removed = session.continued_number, history.removed
+    is_removed = number is not None and number.creation_id in set(removed.creation_ids) - {history.creation_id}
+    is_unlisted = is_removed or is_displaced(number, history.creation_id, history.open_count)
+    if session.continued_id not in {*history.fenced_ids, *removed.session_ids} and not is_unlisted:
         return False
     return history.owner_id not in cursor.list_session_ids()  # Otherwise, that process replaced its own session.
