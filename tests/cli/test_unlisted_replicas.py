@@ -112,3 +112,12 @@ def test_recall_of_given_ids_names_no_other_unlisted_upload(start_network):
         recall = "prune", "--dry-run", selector, saved_id
         assert segment.id not in network.run_admin_cli(*recall).stderr
         assert segment.id in network.run_admin_cli(*recall, segment.id, expected_exit_code=1).stderr
+
+
+def test_recall_of_a_past_time_range_names_no_unlisted_upload(start_network):
+    network = start_network(2, 1)
+    segment = store_unlisted_replicas(network)
+
+    for recall in (("prune", "--dry-run", "--site=site-1"), ("prune", "--dry-run")):
+        assert segment.id not in network.run_admin_cli(*recall, "--until=2020-01-01").stderr
+        assert segment.id in network.run_admin_cli(*recall, "--until=2100-01-01", expected_exit_code=1).stderr

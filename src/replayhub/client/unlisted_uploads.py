@@ -33,8 +33,7 @@ class UnlistedUploads:
         if omitted_ids := sorted(item for item in self.segment_ids if item not in selected_ids):
             raise ConflictError(
                 "Hubs also keep unlisted uploads that may match, which were not selected and which can be "
-                "listed later. They have no time yet, so a time range excludes none. "
-                f"To recall them, prune these IDs, and run the command again: {' '.join(omitted_ids)}"
+                f"listed later. To recall them, prune these IDs, and run the command again: {' '.join(omitted_ids)}"
             )
         if self.is_truncated:
             raise UnavailableError("Hubs are still listing uploads of the selected sites. Run the command again.")
