@@ -26,6 +26,7 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 
 ## Sites and clients
 
+- `_merge_progress` judges a removed process's rejections by the last session only, so a later offline open may keep them.
 - A backup medium that rounds modification times should make a restored site hold discarded files instead of deleting them.
 - Behind a proxy that ignores `Range`, one interruption may end a pull whose download would complete, because repeated
   bytes [are no progress](bugs/ef2-pull-ignores-timeout.md).
@@ -61,6 +62,9 @@ Most of these were seen once, on an overloaded machine.
 - While the outbox's records cannot be listed, `status` and `doctor` advise `outbox list`, which is refused.
 - After an accepted loss of records, `status` showed 14 uncommitted segments and a prefetch backlog of 14, for 8 segments.
 - A site whose `data/cache` was deleted was not ready after 60 s while two of five hubs were down. It was probably recovering.
+- After a dead removal during a one-way cut, a site kept uploading cached copies for 50 s after the links had returned.
+- A read that times out because the hubs are paused says that it cannot reach the site.
+- Pickling a `Segment` raises `TypeError`. No page promises that it works.
 
 ## Cases that no tester ran on real processes
 

@@ -14,3 +14,5 @@
 - **Tests:** `test_narrowed_recall_names_only_the_unlisted_uploads_of_its_tasks_and_agents` and
   `test_recall_of_given_ids_names_no_other_unlisted_upload` in `tests/cli/test_unlisted_replicas.py`.
 - **Cost:** with `--task`, a hub reads the header of each unlisted upload of the site. No release has this request.
+  A recall with a past `--until` no longer names uploads that were interrupted within its range (LH5, from the retester).
+  `outbox discard` prints their IDs, and the runbook says to prune those.

@@ -14,6 +14,7 @@ from replayhub import Agent, InvalidRequestError, ReplayBuffer
         ("end_columns", lambda buffer: buffer.sample_sequences(1, 1, end_columns=None)),
         ("arrays", lambda buffer: buffer.add_arrays("other", "liver", "site", [1])),
         ("segment", lambda buffer: buffer.add_segment(None)),
+        ("agent", lambda buffer: buffer.remove_pruned(None)),
     ],
 )
 def test_buffer_refuses_an_invalid_argument(name, call):
@@ -29,6 +30,13 @@ def test_agent_refuses_invalid_tasks(world):
     for method in (agent.pull, agent.list_available):
         with pytest.raises(InvalidRequestError, match="task"):
             method(tasks=5)
+
+
+def test_agent_refuses_an_array_as_start_and_a_timeout_beyond_any_float(world):
+    with pytest.raises(InvalidRequestError, match=r"^start"):
+        world.open_agent(start=np.array([1, 2]))
+    with pytest.raises(InvalidRequestError, match=r"^timeout must"):
+        world.open_agent().flush(10**400)
 
 
 def test_agent_refuses_a_kit_that_is_no_path():

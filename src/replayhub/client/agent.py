@@ -65,7 +65,7 @@ class Agent:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self.name = validate_name(name, "agent")
-        if start not in (None, "all", "now"):
+        if not (start is None or (isinstance(start, str) and start in ("all", "now"))):
             start = validate_count(start, 'start, unless it is "all" or "now",', maximum=MAX_START_COUNT)
         if not isinstance(kit, str | os.PathLike):
             raise InvalidRequestError(f"kit must be the path of an agent.toml, not {kit!r}.")

@@ -1,5 +1,6 @@
 """Validates the arguments that `Agent`, `Reader` and `ReplayBuffer` have in common."""
 
+import contextlib
 from collections.abc import Iterable
 from operator import index
 from typing import SupportsIndex, cast
@@ -35,6 +36,7 @@ def normalize_balance(balance: str | Iterable[str]) -> tuple[BalanceField, ...]:
 
 
 def validate_count(value: object, name: str, minimum: int = 0, maximum: int = 2**64 - 1) -> int:
-    if isinstance(value, bool) or not (isinstance(value, SupportsIndex) and minimum <= index(value) <= maximum):
-        raise InvalidRequestError(f"{name} must be an integer from {minimum} to {maximum}, not {value!r}.")
-    return index(value)
+    with contextlib.suppress(TypeError):  # An array supports `index` only if it is an integer scalar.
+        if isinstance(value, SupportsIndex) and not isinstance(value, bool) and minimum <= index(value) <= maximum:
+            return index(value)
+    raise InvalidRequestError(f"{name} must be an integer from {minimum} to {maximum}, not {value!r}.")

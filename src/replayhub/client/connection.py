@@ -1,5 +1,6 @@
 """A client's connection to one site or hub, which retries while that node is unavailable."""
 
+import contextlib
 import logging
 import math
 import numbers
@@ -45,9 +46,10 @@ class Deadline:
 
 
 def validate_timeout(timeout: object) -> float:
-    if not isinstance(timeout, numbers.Real) or math.isnan(timeout) or timeout < 0:
-        raise InvalidRequestError(f"timeout must be a non-negative number of seconds, not {timeout!r}.")
-    return float(timeout)
+    with contextlib.suppress(OverflowError):
+        if isinstance(timeout, numbers.Real) and float(timeout) >= 0:
+            return float(timeout)
+    raise InvalidRequestError(f"timeout must be a non-negative number of seconds, not {timeout!r:.100}.")
 
 
 def clamp_socket_timeout(timeout_seconds: float, min_seconds: float = 1.0) -> float:

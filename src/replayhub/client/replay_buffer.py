@@ -152,6 +152,8 @@ class ReplayBuffer:
 
     def remove_pruned(self, agent: Agent) -> None:
         """Remove what is pruned, or was rejected by `agent`. Call it after adding a round's segments."""
+        if not hasattr(agent, "create_reader"):
+            raise InvalidRequestError(f"agent must be an Agent, not {type(agent).__name__}.")
         segment_ids = [entry.segment_id for entry in self._list_entries()]
         self.remove_segments(agent.create_reader().find_excluded(segment_ids, may_be_incomplete=True))
 
