@@ -16,6 +16,7 @@ from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.errors import SegmentPrunedError, UnavailableError
 from replayhub.transport.messages.admin import PruneSegments
 from tests.harness.altered_records import alter_record, count_unresolved_records
+from tests.network.test_catalog_salvage import erase_root_page
 from tests.simulation.test_stalled_catalog import fill_catalog_disk
 
 
@@ -70,4 +71,17 @@ def test_streams_are_salvaged_without_their_table_and_its_index(start_network):
         for (page_number,) in page_numbers:
             file.seek((page_number - 1) * PAGE_BYTES)
             file.write(bytes(512))
+    assert infer_streams(path, owner)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HD6: only node_state or a peer proves the network")
+def test_streams_are_salvaged_without_node_state_or_a_peer(start_network):
+    hub = start_network(2, 0).hubs[0]
+    hub.channel.call(PruneSegments(["ab" * 32], "recall"))
+    hub.stop()
+    path = hub.data_path / "catalog.db"
+    owner = read_text_value(path, "owner")
+    if not infer_streams(path, owner):
+        pytest.fail("The intact catalog has no streams.")
+    erase_root_page(hub, "node_state")
     assert infer_streams(path, owner)

@@ -127,8 +127,8 @@ def test_record_that_no_hub_can_read_is_given_up_only_by_the_operator(stopped_ne
     assert any(hub.get_segment_path(ids["liver"]).exists() for hub in network.hubs)
 
 
-@pytest.mark.parametrize("table", ["streams", "node_state"])
-def test_accepted_loss_keeps_the_records_and_their_dots_without_a_table(running_network, table):
+@pytest.mark.parametrize("peer_table", ["streams", "node_state"])
+def test_accepted_loss_keeps_the_records_and_their_dots_without_a_table(running_network, peer_table):
     network, ids = running_network
     with network.open_agent("learner") as learner:
         pull_segments(learner, len(ids))
@@ -136,7 +136,7 @@ def test_accepted_loss_keeps_the_records_and_their_dots_without_a_table(running_
     network.sites[0].wipe_data()
     for hub in network.hubs:
         hub.stop()
-    for hub in network.hubs:
+    for hub, table in zip(network.hubs, ("streams", peer_table), strict=True):
         erase_root_page(hub, table)
     start_hubs(network)
     check_hubs_wait(network, "cannot tell what its damaged catalog held")
@@ -151,13 +151,27 @@ def test_accepted_loss_keeps_the_records_and_their_dots_without_a_table(running_
     assert not list(learner.pull(timeout=2))
 
 
+def test_loss_that_a_peer_accepts_first_keeps_the_readable_records(stopped_network):
+    network, ids = stopped_network
+    network.hubs[0].damage_database()
+    erase_root_page(network.hubs[1], "streams")
+    start_hubs(network)
+    check_hubs_wait(network, "cannot tell what its damaged catalog held")
+
+    accept_loss(network.hubs[0])
+
+    check_catalogs(network, ids.values())
+
+
 def test_accepted_loss_ignores_a_foreign_catalog_whose_owner_is_unreadable(stopped_network, start_network):
-    foreign_hub = stopped_network[0].hubs[0]
+    foreign_hub, common_id = stopped_network[0].hubs[0], stopped_network[1]["liver"]
     erase_root_page(foreign_hub, "node_state")
     network = start_network(2, 0)
     for hub in network.hubs:
         hub.stop()
         shutil.copyfile(foreign_hub.data_path / "catalog.db", hub.data_path / "catalog.db")
+        hub.get_segment_path(common_id).parent.mkdir(exist_ok=True)
+        shutil.copyfile(foreign_hub.get_segment_path(common_id), hub.get_segment_path(common_id))
     start_hubs(network)
     check_hubs_wait(network, "cannot tell what its damaged catalog held")
 

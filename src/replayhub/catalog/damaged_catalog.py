@@ -1,7 +1,7 @@
 """Reads what is left of a damaged catalog. A record is verified by its own checksum, whatever its page's says."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple, NoReturn
@@ -49,8 +49,10 @@ def _open_unchanged(path: Path, vfs_name: str | None = None) -> Iterator[apsw.Co
         yield connection
 
 
-def read_streams(path: Path, owner: str, last_commit_count: int | None) -> DamagedStreams:
-    """Return the streams of a catalog of `owner`, or none if they cannot be verified."""
+def read_streams(
+    path: Path, owner: str, last_commit_count: int | None, known_stream_ids: Container[int]
+) -> DamagedStreams:
+    """Return the verifiable streams of a catalog of `owner`. Inferred heads may be too low, so they are incomplete."""
     with contextlib.suppress(*_READ_ERRORS), _open_unchanged(path) as connection:
         enable_table_checksums(connection)
         reader = Reader(connection, _raise_damage)
@@ -62,17 +64,20 @@ def read_streams(path: Path, owner: str, last_commit_count: int | None) -> Damag
             disk = reader.get_value("disk", _DiskIdentity)
             is_complete = is_latest and disk is not None and not disk.is_recovering
             return DamagedStreams([DamagedStream(*row) for row in stream_rows], is_complete)
-    return DamagedStreams()
+    return DamagedStreams(infer_streams(path, owner, known_stream_ids))
 
 
-def infer_streams(path: Path, owner: str) -> list[DamagedStream]:
-    """Return the streams without the tables `streams` and `node_state`, unless the catalog names another `owner`.
+def infer_streams(path: Path, owner: str, known_stream_ids: Container[int] = frozenset()) -> list[DamagedStream]:
+    """Return the streams without the tables `streams` and `node_state`, if the catalog is provably of this network.
 
     The index of `streams.id` also maps each number to its ID, and a stream's last record is a lower bound of its head.
-    Page checksums verify both. The caller must establish that the catalog is of this network.
+    Page checksums verify both. Any record may have been in effect.
+
+    The catalog must name `owner`, or no owner and one of `known_stream_ids`, which are random. A common segment
+    proves nothing, because its ID depends only on its content.
     """
     streams: list[DamagedStream] = []
-    if read_text_value(path, "owner") in {None, owner}:
+    if (stored_owner := read_text_value(path, "owner")) in {None, owner}:
         with contextlib.suppress(*_READ_ERRORS), _open_unchanged(path, VFS_NAME) as connection:
             reader = Reader(connection, _raise_damage)
             for number, stream in reader.query("SELECT number, id FROM streams INDEXED BY sqlite_autoindex_streams_1"):
@@ -81,8 +86,8 @@ def infer_streams(path: Path, owner: str) -> list[DamagedStream]:
                     [(head,)] = reader.query(
                         "SELECT max(position) - ?1 FROM records WHERE position BETWEEN ?1 AND ?2", *bounds
                     )
-                    streams.append(DamagedStream(number, stream, head or 0, 0))
-    return streams
+                    streams.append(DamagedStream(number, stream, head or 0, head or 0))
+    return streams if stored_owner == owner or any(stream.id in known_stream_ids for stream in streams) else []
 
 
 def read_text_value(path: Path, key: str) -> str | None:

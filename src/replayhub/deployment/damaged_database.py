@@ -6,7 +6,7 @@ database's last commit count, if known. The operator renames it to `damaged.acce
 
 import contextlib
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 
 from replayhub.catalog import damaged_catalog
@@ -39,11 +39,8 @@ class DamagedDatabase:
             return int(self._pending_path.read_bytes())
         return None
 
-    def read_streams(self) -> DamagedStreams:
-        return damaged_catalog.read_streams(self.path, self._owner, self.read_commit_count())
-
-    def infer_streams(self) -> list[DamagedStream]:
-        return damaged_catalog.infer_streams(self.path, self._owner)
+    def read_streams(self, known_stream_ids: Container[int]) -> DamagedStreams:
+        return damaged_catalog.read_streams(self.path, self._owner, self.read_commit_count(), known_stream_ids)
 
     def read_records(self, stream: DamagedStream, sequences: range) -> Bodies:
         return damaged_catalog.read_records(self.path, stream, sequences)

@@ -6,7 +6,7 @@ import logging
 
 import msgspec
 
-from replayhub.catalog.damaged_catalog import DamagedStream, DamagedStreams
+from replayhub.catalog.damaged_catalog import DamagedStream
 from replayhub.catalog.records import ORIGIN_BITS, Dot, Kind, Run, create_stream_id, decode_add, get_kind
 from replayhub.catalog.rows import Bodies
 from replayhub.catalog.vectors import count_missing, covers
@@ -55,13 +55,10 @@ class CatalogSalvage:
 
     async def _salvage_records(self, files: SalvageSource, *, are_peers_intact: bool) -> bool:
         environment, vector = self._node.environment, self._catalog.vector
+        known_stream_ids = set(vector.heads)
         is_loss_accepted, damaged = await environment.run_blocking(
-            lambda: (files.is_loss_accepted(), files.read_streams())
+            lambda: (files.is_loss_accepted(), files.read_streams(known_stream_ids))
         )
-        if is_loss_accepted and not damaged.streams:  # Inferred heads may be too low, so they never end a wait.
-            inferred = await environment.run_blocking(files.infer_streams)
-            if await self._is_own_catalog(files, inferred):
-                damaged = DamagedStreams(inferred)
         # R2: a pending record may be in effect at a peer, so it is needed only if that peer may have lost it.
         heads = {item.id: item.effective_head if are_peers_intact else item.stored_head for item in damaged.streams}
         had_all_records = covers(vector.heads, heads)
@@ -83,21 +80,6 @@ class CatalogSalvage:
             self.fault = f"It cannot tell what its damaged catalog held, and another hub is recovering too. {REMEDY}"
         # A salvaged setting can add a member, so another sync with all members follows every salvage.
         return not self.fault and had_all_records and self._are_on_peers(heads)
-
-    async def _is_own_catalog(self, files: SalvageSource, streams: list[DamagedStream]) -> bool:
-        """Return whether this hub knows one of `streams`, or stores a segment that one of them lists."""
-        if any(stream.id in self._catalog.vector.heads for stream in streams):
-            return True
-        environment = self._node.environment
-        for stream in (stream for stream in streams if get_kind(stream.id) == Kind.ADD):
-            for first_sequence in range(1, stream.stored_head + 1, BATCH_SIZES[Kind.ADD]):
-                bodies = await self._read_batch(files, stream, first_sequence, stream.stored_head)
-                statuses = (
-                    environment.durable_volume.get_status(decode_add(body).id) for body in bodies.values() if body
-                )
-                if await environment.run_blocking(functools.partial(any, statuses)):
-                    return True
-        return False
 
     def _are_on_peers(self, heads: dict[int, int]) -> bool:
         """R2: a salvaged record is shown to clients only once two hubs store it again."""

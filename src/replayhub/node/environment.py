@@ -1,7 +1,7 @@
 """Everything that a node knows of the world. `node`, `hub` and `site` reach disk, network and clock only through it."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -34,9 +34,7 @@ class SalvageSource(Protocol):
 
     def clear_pending(self) -> None: ...
 
-    def read_streams(self) -> DamagedStreams: ...
-
-    def infer_streams(self) -> list[DamagedStream]: ...
+    def read_streams(self, known_stream_ids: Container[int]) -> DamagedStreams: ...
 
     def read_records(self, stream: DamagedStream, sequences: range) -> Bodies: ...
 
