@@ -8,6 +8,7 @@ from benchmarks.scale.network import (
     create_network,
     execute_sql,
     get_status,
+    query_running_hub,
     report_duration,
     report_figure,
     require,
@@ -38,7 +39,7 @@ def _repair_rows(hub: LocalNode, original_rows: list[tuple]) -> None:
     count_faults(hub, AuditCatalog)
     wait_until(lambda: not get_status(hub).damaged_row_count, "no damaged row")
     positions = encode_list(row[0] for row in original_rows)
-    rows = execute_sql(hub, f"SELECT * FROM records WHERE {_IS_SELECTED}", positions)
+    rows = query_running_hub(hub, f"SELECT * FROM records WHERE {_IS_SELECTED}", positions)
     require(rows == original_rows, "every damaged row restored")
 
 

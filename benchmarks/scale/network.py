@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+import apsw
 import msgspec
 
 from benchmarks.scale.history import build_catalog
@@ -112,7 +113,14 @@ def get_database_path(node: LocalNode) -> Path:
 
 
 def execute_sql(hub: LocalNode, sql: str, *parameters: object) -> list[tuple]:
+    """`hub` must be stopped: the page checksums of an open catalog are in its process's memory."""
     with contextlib.closing(open_connection(get_database_path(hub))) as database:
+        return database.execute(sql, parameters).fetchall()
+
+
+def query_running_hub(hub: LocalNode, sql: str, *parameters: object) -> list[tuple]:
+    """Read without page checksums. A read-only connection writes no page."""
+    with contextlib.closing(apsw.Connection(str(get_database_path(hub)), apsw.SQLITE_OPEN_READONLY)) as database:
         return database.execute(sql, parameters).fetchall()
 
 

@@ -19,8 +19,8 @@ from benchmarks.scale.network import (
     check_lookups,
     create_network,
     create_site_channel,
-    execute_sql,
     get_status,
+    query_running_hub,
     report_duration,
     report_figure,
     require,
@@ -93,7 +93,7 @@ def _run_split(
             list(pool.map(functools.partial(_wait_for_last_changes, all_changes), hubs))
     traffic_bytes = wan.get_delivered_bytes(len(hubs)) - initial_bytes
     sync_count = _count_sync_requests(hubs[-1]) - initial_sync_count
-    vector = msgspec.msgpack.encode(dict(execute_sql(hubs[-1], "SELECT id, effective_head FROM streams")))
+    vector = msgspec.msgpack.encode(dict(query_running_hub(hubs[-1], "SELECT id, effective_head FROM streams")))
     # An upper bound: both hubs of a pair ask, and each request and each response carries at most the full vector.
     report_figure(f"{label}, digests per pair at most", 4 * len(vector) * sync_count / (len(hubs) - 1) / 1e3, "kB")
     report_figure(f"{label}, all IP traffic of the last hub meanwhile", traffic_bytes / 1e3, "kB")
