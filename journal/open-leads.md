@@ -1,7 +1,22 @@
 # Open leads
 
-Model testers left these suspicions untried. Each comes from reading the code, unless it says otherwise.
-Confirmed bugs are in the README's [known issues](../README.md#known-issues).
+Model testers left these leads open. Each comes from reading the code, unless it says otherwise.
+The other open bugs are in the README's [known issues](../README.md#known-issues).
+
+## Reproduced, but without a test
+
+Each was shown once on real processes. No fix was tried.
+
+- [LH5](bugs/lh5-past-range-misses-uploads.md): a recall with a past `--until` exits with 0, and uploads that were interrupted
+  within its range are listed later, unless the operator prunes the IDs that `outbox discard` prints.
+- Hubs with damaged logs that are killed at either rename of the salvage copy, or at the removal of `marker`, wait for the
+  operator to accept a loss. Nothing was lost.
+- `doctor` exits with 0 while `status --check` names a hub above its cap.
+
+## Remainders of fixes, without a test
+
+- [K18](bugs/k18-foreign-files-without-database.md): some foreign data of 0.1.0 is [not detected](../docs/guarantees.md#snapshots).
+- [K35](bugs/k35-restore-forgets-agents.md): a restore undoes an `agent remove` that reached no hub, or that a report has no space for.
 
 ## Hubs and caps
 
@@ -10,9 +25,9 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - A relayed cap vote shares one timeout of 3 s with its relay, so a stalled hub behind the relay may cost both votes.
 - A hub may keep serving an unreadable replica, as in [GC3](bugs/gc3-damaged-replica-served.md), if its disk has no space for a replacement.
 - On a full disk, `damaged.pending` may be written without its count. Two catalogs that could complete each other would then need the operator.
-- A hub that is killed between writing `damaged.pending` and removing `marker` should keep a whole `damaged.db`, but lose its
-  commit count. If another hub is recovering too, it then needs the operator.
 - A kill between the renames in `quarantine_files` may separate a damaged log from a database that opens without it.
+- `damaged-partial.db` stays if the next start makes no copy.
+- If the request for one site's report always fails, `copy_reports` never reaches the sites after it.
 
 ## The operator's commands
 
@@ -21,12 +36,15 @@ Confirmed bugs are in the README's [known issues](../README.md#known-issues).
 - `ReplayhubSiteSilent` probably fires for a suspended site: a tester saw its `report_age_seconds` series.
 - After a command that could not write `admin.toml.versions/`, a later one that can may choose a version that is no higher,
   and does not read it back ([RA4](bugs/ra4-earlier-resume-beats-suspension.md)).
+- `prune --site S --task T` advises checking the spelling if T has only unlisted uploads.
 - While a hub is down, one damaged catalog makes `verify` skip the replicas of all hubs.
 - `hub remove --dead --abandon-last-copies` does not say how many last copies it abandons.
 
 ## Sites and clients
 
 - `_merge_progress` judges a removed process's rejections by the last session only, so a later offline open may keep them.
+- A `load_state_dict` that raised `UnavailableError` stays pending, and should take effect at the next call.
+- After a prune of everything, a new run of `examples/numpy_loop.py` repeats the pruned bytes, so it should fail on an empty buffer.
 - A backup medium that rounds modification times should make a restored site hold discarded files instead of deleting them.
 - Behind a proxy that ignores `Range`, one interruption may end a pull whose download would complete, because repeated
   bytes [are no progress](bugs/ef2-pull-ignores-timeout.md).
@@ -55,6 +73,7 @@ Most of these were seen once, on an overloaded machine.
 - Part of K50: a site's memory rose by 19 MB in one step of a one-hour [soak test](soak.md).
 - The Prometheus alert test failed once, for an unknown reason. So did [a test of lost segments](bugs/lost-segment-request-test.md).
 - After a hub joined under faults, two outboxes together saved only 1.5 segments a second for 40 s, and no upload failed.
+- In two runs with up to 2,700 segments, outboxes shrank by only 2 to 12 segments a second, and one run timed out.
 - Of 1,100 connections without a token, a node closed 347 instead of 76. Their timeout of 30 s may explain that.
 - A pull with 1,025 pairs of a task and a site gets 413, where a tester expected 400.
 - `outbox discard --task T` still advised checking the spelling after the prune that it had asked for, if T was never listed.
@@ -64,18 +83,20 @@ Most of these were seen once, on an overloaded machine.
 - A site whose `data/cache` was deleted was not ready after 60 s while two of five hubs were down. It was probably recovering.
 - After a dead removal during a one-way cut, a site kept uploading cached copies for 50 s after the links had returned.
 - A read that times out because the hubs are paused says that it cannot reach the site.
-- Pickling a `Segment` raises `TypeError`. No page promises that it works.
+- Pickling or deep-copying a `Segment` raises `TypeError`. No page promises that it works.
 
 ## Cases that no tester ran on real processes
 
 - The upgrade of a large 0.1.0 network at the top of its tolerance ([RK5](bugs/rk5-upgrade-prunes-tolerance.md)).
 - The limit of 10,000 discards, a power loss during `discard`, and real quotas.
 - SI1 in a partial partition, and whether SI7 delays the mirroring of cursors.
-- Injected I/O errors during a hub's migration, and a hub that starts with an old member list.
+- Failing syncs during a hub's migration, and a restored hub whose old member list names only removed hubs that run again.
+- The whole suite on Python 3.14, and Python builds other than Debian's and conda-forge's.
+- JS5 on data of 0.1.0, the second fix of HO1, an import of abandoned segments under load, and the systemd units.
 - The second prune of EH7, and the partition of RL3.
 - Alerts other than `NodeNotReady`, `SiteSilent` and `OutboxStalled`, and those three beyond `pending`.
 - The limits of 100,000 outbox entries and of 48 requests at a hub, and a few other sizes and timeouts, at their boundaries.
-- A real proxy that removes headers, skewed clocks under load, and [CL17](bugs/cl17-publish-ignores-timeout.md) on a slow link.
+- A real proxy that removes headers, clock jumps under caps, and [CL17](bugs/cl17-publish-ignores-timeout.md) on a slow link.
 - A salvage of 2 million records, one beside a hub of an earlier release, and a hub's removal after the damage.
 - A damaged log on a full disk, and the bound of a cap overrun under load.
 - A kill during a discard, and the reserve on ZFS.

@@ -11,4 +11,6 @@
   process, or from before the snapshot, still loses (`test_offline_load_from_before_a_snapshot_undoes_no_later_commit`).
 - **Cost:** one optional field in a stored session.
 
+[LS2](ls2-restart-undoes-offline-load.md) is what remains open.
+
 The offline `rewind()` stays, because without it the README's loop cannot publish after any offline restart.

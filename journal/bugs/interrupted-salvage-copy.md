@@ -7,4 +7,4 @@
   copy to `damaged-later.db`, which no salvage reads, and dropped the commit count. It then overwrote the log.
 - **Fix:** the copy is written to `damaged-partial.db`. Only then is the salvage marked as pending, and the copy renamed.
 - **Test:** `tests/network/test_catalog_salvage.py::test_hubs_salvage_their_logs_after_a_kill_during_the_copy`.
-- **Cost:** two renames. A kill among the last steps is an [open lead](../open-leads.md#hubs-and-caps).
+- **Cost:** two renames. A kill among the last steps [still needs the operator](../open-leads.md#reproduced-but-without-a-test).

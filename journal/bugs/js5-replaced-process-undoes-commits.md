@@ -15,5 +15,7 @@
 
 ## Given up
 
-A replaced process without an open count: it opened before a rollback check, or is of an earlier release. The report then
-cannot order it, as in HA6, and a marked redelivery is the lesser fault. See `tests/known_issues/test_fenced_agents.py`.
+A replaced process without an open count: it opened before a rollback check or its site's upgrade, or is of an earlier release.
+The report then cannot order it, as in HA6. Its checkpoint replaces the successor's cursor, which repeats or skips segments.
+So does that of a process [beyond a report's 8 removals](ls1-removed-process-loads-offline.md). This is an argument; no code
+was tried for these cases. See `tests/known_issues/test_fenced_agents.py`.

@@ -9,7 +9,7 @@
   two uncapped hubs were lost before the first caps. Two infinite shares give no limit, and without one, full hubs stop saving.
 - **Fix:** the oracle ends a share when the author of a later change has applied the removal and still has the whole limit. The
   segments must still fit any lower limit. The manual now states the condition. Seed 1569 had the same cause.
-- **Failed attempt:** also requiring that this author knew every concurrent change. A model reviewer showed that the check ran on
+- **Failed attempt:** also requiring that this author knew every concurrent change. A model reviewer showed (LH3) that the check ran on
   one hub's partial view, and so did not hold. It was removed: in the product, a reduction that is concurrent with a harmless removal
   and a later change acts as if it came after both. The earlier oracle rejected that, and this one accepts it if the segments fit.
 - **Tests:** `test_first_caps_set_a_limit_after_dead_removals_of_uncapped_hubs` in `tests/simulation/test_cap_limits.py` fails

@@ -72,7 +72,7 @@ def test_site_recovers_after_a_hub_restart_beside_an_unstarted_hub(world):
     world.site.node.check_ready()
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="FH2: a hub that missed the addition waits too")
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HA4: a hub that missed the addition waits too")
 def test_hub_that_was_down_during_an_addition_lists_beside_the_unstarted_hub(world):
     world.hubs[2].crash()
     add_hub(world, "added-1")
