@@ -7,8 +7,6 @@ The other open bugs are in the README's [known issues](../README.md#known-issues
 
 Each was shown once on real processes. No fix was tried.
 
-- [LH5](bugs/lh5-past-range-misses-uploads.md): a recall with a past `--until` exits with 0, and uploads that were interrupted
-  within its range are listed later, unless the operator prunes the IDs that `outbox discard` prints.
 - Hubs with damaged logs that are killed at either rename of the salvage copy, or at the removal of `marker`, wait for the
   operator to accept a loss. Nothing was lost.
 - `doctor` exits with 0 while `status --check` names a hub above its cap.

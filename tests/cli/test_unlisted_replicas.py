@@ -1,5 +1,7 @@
 """Commands name the interrupted uploads that hubs keep but cannot list."""
 
+from datetime import UTC, datetime
+
 import pytest
 
 from replayhub import ReplayHubError
@@ -114,10 +116,19 @@ def test_recall_of_given_ids_names_no_other_unlisted_upload(start_network):
         assert segment.id in network.run_admin_cli(*recall, segment.id, expected_exit_code=1).stderr
 
 
-def test_recall_of_a_past_time_range_names_no_unlisted_upload(start_network):
+def test_recall_of_a_past_time_range_names_no_later_upload(start_network):
     network = start_network(2, 1)
     segment = store_unlisted_replicas(network)
 
     for recall in (("prune", "--dry-run", "--site=site-1"), ("prune", "--dry-run")):
         assert segment.id not in network.run_admin_cli(*recall, "--until=2020-01-01").stderr
         assert segment.id in network.run_admin_cli(*recall, "--until=2100-01-01", expected_exit_code=1).stderr
+
+
+def test_recall_of_a_past_time_range_names_an_upload_that_arrived_in_it(start_network):
+    network = start_network(2, 1)
+    segment = store_unlisted_replicas(network)
+    until = f"--until={datetime.now(UTC).isoformat()}"
+
+    for selectors in (["--site=site-1", until], [until]):
+        assert segment.id in network.run_admin_cli("prune", "--dry-run", *selectors, expected_exit_code=1).stderr

@@ -104,11 +104,9 @@ def command(
                 raise UnavailableError(f"{describe_unanswered_hubs(status)} Without --dry-run, it prunes these IDs.")
             plan.select_ids(explicit_ids)
         else:
-            # An unlisted upload gets its time when it is listed, so it cannot match a range that has ended.
-            has_range_ended = bool(min_age_seconds) or (until is not None and until < time.time())
-            if sites and not has_range_ended:
-                unlisted_uploads = find_unlisted_uploads(client, hub, sites, tasks, agents)
-            elif not has_range_ended:
+            if sites and not min_age_seconds:  # An unlisted upload has no age yet. A later run selects it.
+                unlisted_uploads = find_unlisted_uploads(client, hub, sites, tasks, agents, segment_filter.until)
+            elif not min_age_seconds:
                 unlisted_uploads = find_refused_uploads(client, segment_filter)
             if unlisted_uploads and explicit_ids is not None:
                 unlisted_uploads.segment_ids = {item for item in unlisted_uploads.segment_ids if item in explicit_ids}

@@ -45,9 +45,10 @@ def find_unlisted_uploads(
     site_names: Sequence[str],
     tasks: Sequence[str] = (),
     agents: Sequence[str] = (),
+    until: float | None = None,
 ) -> UnlistedUploads:
     """Call this before selecting at `hub`. In the other order, both would miss an upload that is listed in between."""
-    request = ListUnlistedReplicas(list(site_names), list(tasks) or None, list(agents) or None)
+    request = ListUnlistedReplicas(list(site_names), list(tasks) or None, list(agents) or None, until)
     results, errors = run_for_each(client.urls, lambda name: client.probe_hub(name, request), math.inf)
     segment_ids = {segment_id for result in results.values() for segment_id in result}
     deadline = Deadline(UPLOAD_COMPLETION_TIMEOUT_SECONDS)

@@ -48,8 +48,9 @@ class RecallRequests:
             await asyncio.sleep(0)
 
     async def handle_list_unlisted(self, _principal: Principal, request: ListUnlistedReplicas) -> list[str]:
-        names, replicas = SegmentFilter(request.tasks, agents=request.agents), self._iterate_unlisted(request.sites)
-        return [item.id async for item in replicas if await self._may_match(item, names)][:MAX_BATCH_ID_COUNT]
+        segment_filter = SegmentFilter(request.tasks, agents=request.agents, until=request.until)
+        replicas = self._iterate_unlisted(request.sites)
+        return [item.id async for item in replicas if await self._may_match(item, segment_filter)][:MAX_BATCH_ID_COUNT]
 
     async def handle_list_refused(self, _principal: Principal, request: ListRefusedReplicas) -> list[str]:
         replicas = self._iterate_unlisted(request.filter.sites or list(self._catalog.settings.get_all(Credential)))
@@ -60,8 +61,11 @@ class RecallRequests:
         ][:MAX_BATCH_ID_COUNT]
 
     async def _may_match(self, replica: Replica, segment_filter: SegmentFilter) -> bool:
-        """Compare the agent and the task. An unlisted upload has no time yet, and an unreadable file may match."""
+        """An unlisted upload can get any time after the arrival of its file. An unreadable file may match."""
         if segment_filter.agents and replica.agent not in segment_filter.agents:
+            return False
+        status = self._files.volume.get_status(replica.id)
+        if segment_filter.until is not None and status and status.modified_time >= segment_filter.until:
             return False
         if not segment_filter.tasks:
             return True

@@ -48,10 +48,11 @@ class ListUnlistedReplicas(Request[list[str]]):
     sites: Names
     tasks: Names | None = None
     agents: Names | None = None
+    until: float | None = None  # Selects the uploads that reached this hub before it.
 
 
 class ListRefusedReplicas(Request[list[str]]):
-    """Like `ListUnlistedReplicas`, for the uploads that a schema refuses and that match the names in `filter`."""
+    """Like `ListUnlistedReplicas`, for the uploads that a schema refuses and that may match `filter`."""
 
     filter: SegmentFilter
 
