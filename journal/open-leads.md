@@ -11,11 +11,6 @@ Each was shown once on real processes. No fix was tried.
   operator to accept a loss. Nothing was lost.
 - `doctor` exits with 0 while `status --check` names a hub above its cap.
 
-## Remainders of fixes, without a test
-
-- [K18](bugs/k18-foreign-files-without-database.md): some foreign data of 0.1.0 is [not detected](../docs/guarantees.md#snapshots).
-- [K35](bugs/k35-restore-forgets-agents.md): a restore undoes an `agent remove` that reached no hub, or that a report has no space for.
-
 ## Hubs and caps
 
 - Unlisted replicas that the schemas refuse count towards no limit, so they can fill the transit space until they are pruned by ID.

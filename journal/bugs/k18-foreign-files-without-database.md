@@ -13,3 +13,10 @@
 Such files were still adopted. A site now adopts them only if `damaged.db` shows its own agents' token, and otherwise asks
 for the same manual step (`test_site_adopts_an_unowned_outbox_only_beside_its_own_damaged_database`). A hub still keeps them,
 because it lists no replica of an unknown site, and `status --check` names them.
+
+## Open
+
+Beside a database of 0.1.0, a site accepts another network's `segments/`, and so queues its files. The
+expected failure is in `tests/known_issues/test_foreign_data.py`; it calls the start's check on
+a simulated site with the files of the 0.1.0 fixture. The [other undetected cases](../../docs/guarantees.md#snapshots) have
+no expected failure. No fix was attempted for any of them.
