@@ -15,7 +15,14 @@
 ## Given up
 
 An ID that neither a process nor a report has shown to the site's present disk: after a second rebuild, or through hubs of an
-earlier release. Reports would have to carry every earlier ID, which changes the protocol and was not tried. To the site, that
+earlier release. To the site, that
 checkpoint looks like FH4's, whose rejections must apply. Ignoring every unknown ID was ES6's first fix, and delivered segments
 that a live agent had rejected. Here the caller loads a checkpoint that has the rejection, which is the lesser fault. See
 `tests/known_issues/test_fenced_agents.py`.
+
+A model then tried reports that carry the earlier IDs: an optional field of `SiteReport` with up to 16 for each name, from the
+cursors' aliases and from void reports, which each recovery stores again. **This worked** for the second rebuild, in 12 lines.
+In the simulator, the expected failure passed, as did the six checkpoint cases of `tests/safety/test_reused_agent_names.py`.
+
+It is not in 0.2.0, because it changes the protocol and came after the source's last full check. Its effect on the size limit
+of a report was not tested. Nor were hubs of an earlier release, which drop fields that they do not know, so that case would remain.

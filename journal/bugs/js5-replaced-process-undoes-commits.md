@@ -17,5 +17,16 @@
 
 A replaced process without an open count: it opened before a rollback check or its site's upgrade, or is of an earlier release.
 The report then cannot order it, as in HA6. Its checkpoint replaces the successor's cursor, which repeats or skips segments.
-So does that of a process [beyond a report's 8 removals](ls1-removed-process-loads-offline.md). This is an argument; no code
-was tried for these cases. See `tests/known_issues/test_fenced_agents.py`.
+So does that of a process [beyond a report's 8 removals](ls1-removed-process-loads-offline.md). See
+`tests/known_issues/test_fenced_agents.py`. A model tried two changes in the simulator, with that expected failure and
+`tests/safety/test_fenced_agents.py`:
+
+1. **An unchecked disk numbers its opens too.** The expected failure passes, and three other tests fail. In two, an outdated count
+   makes a rightful owner look replaced, so that its load is undone and it skips segments.
+2. **The site supplies the number.** Once its disk is checked, it clears the marks of an unchecked open from each stored session.
+   If a process reopens such a session without a number, the site uses the cursor's own open count. **This worked**, in
+   15 lines: all 28 tests passed.
+
+The second is not in 0.2.0, because it came after the source's last full check. It needs a snapshot that has the session
+and follows the check, so by reading it only narrows the bug. Agents of earlier releases and a rollback that a hub reveals
+after the check were not tested with it. Nothing was tried for the limit of 8 removals.

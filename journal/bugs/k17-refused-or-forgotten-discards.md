@@ -20,5 +20,22 @@
 ## Open: over 10,000 discards
 
 A report has a size limit, so hubs store no further discard. `discard` then exits with 1 and names the ID, also when it is
-repeated (DC1), and a prune makes it final. No fix was attempted: it needs unbounded, replicated state, which is what a
-prune is, and a site may not prune.
+repeated (DC1), and a prune makes it final. A site may not prune.
+
+### Given up
+
+A model tried this in the simulator, with a limit of 0 discards: if the reported list is full, a recovery holds every
+publication that the restored disk has queued (3 lines in `repeat_discards`).
+
+| Queued in the backup | Without the change | With it |
+|---|---|---|
+| Discarded later | Uploaded | Held |
+| Never discarded | Saved | Held |
+
+So it stops the upload, but it also stops the saving of accepted publications, at every recovery of that site, because the
+list never shrinks. It was not kept: a discard that exited with 1 and named its remedy would be traded for those publications.
+
+No bounded report avoids both results. A backup can hold more subsets of publications than such a report has values, so two
+histories with different discards leave the same report and the same restored disk. Some segment must be uploaded in one,
+and must not be in the other. A higher limit only moves this case. Records for each discard at the hubs would remove it for a connected site,
+and were not tried.

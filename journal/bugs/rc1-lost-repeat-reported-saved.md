@@ -27,5 +27,20 @@
 
 - A request without `receipt_ids` is the same for the saved first publication and for the lost repeat, and a site without
   its database cannot tell them apart. The expected failure is `test_request_without_receipt_ids_does_not_confirm_a_lost_repeat`.
-- By reading: a site that lists a segment only after a publication whose file it lost takes that add for a save from
-  elsewhere, although the add may be older and its replicas lost. No fix was attempted; it needs a check of replicas by hubs.
+
+## Open: a segment that the site did not list yet
+
+A site that lists a segment only after a publication whose file it lost takes that add for a save from elsewhere, although
+the add may be older and its replicas lost. `test_late_listing_of_a_lost_segment_does_not_confirm_a_lost_publication`
+reproduces that as an expected failure. A model tried two changes to `Outbox.resolve_losses`, in the simulator.
+In both, a lost entry has the status `unknown`.
+
+1. **No add ends a loss.** The receipt is then right, but a real save by another site no longer ends the loss:
+   `test_loss_is_found_offline_and_ends_when_the_segment_is_saved_elsewhere_or_pruned` fails.
+2. **An add ends a loss only if a hub verifies a replica.** The site sends `VerifyCopies`. If hubs answer and none finds a
+   replica, it sets the rows to `unknown`. **This worked**, in 11 lines: the expected failure passed, as did the
+   other tests of losses in its file and in `test_outbox_faults.py`, apart from the one that is given up above.
+
+The second is not in 0.2.0, because it came after the source's last full check. It lets sites call a route of operators,
+which makes hubs hash files. It also accepts one replica where `saved` promises two. Neither that, nor hubs of an earlier
+release, nor holders that are only unreachable were tested.

@@ -200,6 +200,29 @@ def test_request_without_receipt_ids_does_not_confirm_a_lost_repeat(world):
     assert world.call_node(world.site, GetReceipts([receipt.segment_id])) != ["saved"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RC1: an add that the site lists late counts as a save.")
+def test_late_listing_of_a_lost_segment_does_not_confirm_a_lost_publication():
+    async def script(world):
+        (site, other_site), upload = world.sites, world.create_upload(0)
+        world.oracle.require = lambda _condition, _message: None  # The script itself destroys both replicas.
+        world.partition_machines([site])
+        await world.publish_segment(upload, other_site)
+        await world.wait_until(lambda: not other_site.node.outbox.entries)
+        other_site.crash()
+        for hub in world.hubs:
+            hub.disk.durable.names.clear()
+            hub.disk.cache.names.clear()
+        result = await world.publish_segment(upload, site)
+        site.disk.durable.names.clear()
+        await world.wait_until(lambda: site.node.outbox.lost_entries)
+        world.network.dropped_pairs.clear()
+        await world.wait_until(lambda: site.node.catalog.get_add(upload.id))
+        await asyncio.sleep(30)
+        return await world.create_channel(site).call(GetReceipts([upload.id], receipt_ids=[result.receipt_id]))
+
+    assert run_script(script) != ["saved"]
+
+
 def test_receipt_stays_saved_after_the_discard_of_a_repeat_by_another_agent(world):
     arrays = create_arrays()
     receipt, second_agent = world.open_agent("first").publish(arrays, "liver"), world.open_agent("second")
