@@ -3,8 +3,8 @@
 - **Found by:** a model tester, by reading. A model reproduced it on real processes and wrote the fix.
 - **Symptom:** with the page of `streams` or `node_state` zeroed at both hubs, accepting the loss did not restore the listing.
 - **Cause:** `read_streams` needs the table, and the owner and table checksum from `node_state`. Without them it returns no stream.
-- **Fix:** the hub reads the stream IDs from the table's unique index, and takes each stream's last record as its head. Page
-  checksums verify both, and the records keep their dots, so cursors stay valid. The catalog must
+- **Fix:** the hub reads the stream IDs from the table's unique index, and takes each stream's last
+  [intact record](mh1-damaged-position-raises-inferred-head.md) as its head. The records keep their dots, so cursors stay valid. The catalog must
   [prove its network](lh2-foreign-catalog-adopted.md), and its records are merged [before any acceptance](lh1-acceptance-order.md).
 - **Test:** `test_accepted_loss_keeps_the_records_and_their_dots_without_a_table` and
   `test_accepted_loss_ignores_a_foreign_catalog_whose_owner_is_unreadable` in `tests/network/test_catalog_salvage.py`.

@@ -9,7 +9,7 @@ import sys
 
 import pytest
 
-from replayhub.catalog.page_checksums import FRAME_BYTES, PAGE_BYTES, WAL_HEADER_BYTES
+from replayhub.catalog.page_checksums import FRAME_BYTES, PAGE_BYTES, WAL_HEADER_BYTES, open_connection
 from replayhub.client.health import collect_status
 from replayhub.client.network import NetworkClient
 from replayhub.deployment.damaged_database import DamagedDatabase
@@ -149,6 +149,19 @@ def test_accepted_loss_keeps_the_records_and_their_dots_without_a_table(running_
     learner = network.open_agent("learner")
     learner.load_state_dict(checkpoint)
     assert not list(learner.pull(timeout=2))
+
+
+def test_record_with_a_damaged_position_does_not_raise_an_inferred_head(stopped_network):
+    network, ids = stopped_network
+    hub = network.hubs[0]
+    with contextlib.closing(open_connection(hub.data_path / "catalog.db")) as connection:
+        # Like damage in the write-ahead log, this fails no page checksum.
+        connection.execute("UPDATE records SET position = position + (1 << 30) WHERE instr(body, ?)", (b"\xa5spine",))
+        assert connection.changes() == 1
+    erase_root_page(hub, "streams")
+    start_hubs(network)
+
+    check_catalogs(network, ids.values())
 
 
 def test_loss_that_a_peer_accepts_first_keeps_the_readable_records(stopped_network):

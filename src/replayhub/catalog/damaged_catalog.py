@@ -70,8 +70,8 @@ def read_streams(
 def infer_streams(path: Path, owner: str, known_stream_ids: Container[int] = frozenset()) -> list[DamagedStream]:
     """Return the streams without the tables `streams` and `node_state`, if the catalog is provably of this network.
 
-    The index of `streams.id` also maps each number to its ID, and a stream's last record is a lower bound of its head.
-    Page checksums verify both. Any record may have been in effect.
+    The index of `streams.id` also maps each number to its ID, and a stream's last intact record is a lower bound of
+    its head. Pages in the write-ahead log have no checksum. Any record may have been in effect.
 
     The catalog must name `owner`, or no owner and one of `known_stream_ids`, which are random. A common segment
     proves nothing, because its ID depends only on its content.
@@ -81,13 +81,22 @@ def infer_streams(path: Path, owner: str, known_stream_ids: Container[int] = fro
         with contextlib.suppress(*_READ_ERRORS), _open_unchanged(path, VFS_NAME) as connection:
             reader = Reader(connection, _raise_damage)
             for number, stream in reader.query("SELECT number, id FROM streams INDEXED BY sqlite_autoindex_streams_1"):
-                bounds = rows.create_position(number, 0), rows.create_position(number + 1, 0)
                 with contextlib.suppress(*_READ_ERRORS):
-                    [(head,)] = reader.query(
-                        "SELECT max(position) - ?1 FROM records WHERE position BETWEEN ?1 AND ?2", *bounds
-                    )
-                    streams.append(DamagedStream(number, stream, head or 0, head or 0))
+                    head = _find_last_intact_sequence(connection, number)
+                    streams.append(DamagedStream(number, stream, head, head))
     return streams if stored_owner == owner or any(stream.id in known_stream_ids for stream in streams) else []
+
+
+def _find_last_intact_sequence(connection: apsw.Connection, stream_number: int) -> int:
+    """A record's checksum covers its position, so a damaged position cannot raise the result."""
+    reader = Reader(connection, _raise_damage)
+    start, stop = rows.create_position(stream_number, 0), rows.create_position(stream_number + 1, 0)
+    sql = "SELECT position FROM records WHERE position >= ? AND position < ? ORDER BY position DESC"
+    with contextlib.closing(connection.execute(sql, (start, stop))) as cursor:
+        for (position,) in cursor:
+            if start <= position < stop and _read_readable_bodies(reader, range(position, position + 1)):
+                return int(position - start)
+    return 0
 
 
 def read_text_value(path: Path, key: str) -> str | None:
