@@ -14,3 +14,18 @@ def test_fenced_process_is_refused_before_the_rollback_check(world):
     world.roll_back_site()
     with pytest.raises(AgentFencedError):
         agent.load_state_dict(checkpoint)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH2: a checkpoint does not name the rejecting process")
+def test_rejection_by_a_fenced_process_does_not_return_through_a_successor(world):
+    [segment_id] = world.add_segments(1)
+    fenced = world.open_agent()
+    checkpoint = fenced.state_dict()
+    world.site.take_backup()
+    world.open_agent()
+    world.roll_back_site(offline_seconds=20)
+    fenced.reject(segment_id, "fenced")
+    successor = world.open_agent()
+    successor.load_state_dict(checkpoint)
+    world.advance_time(60)
+    assert [segment.id for segment in successor.pull()] == [segment_id]

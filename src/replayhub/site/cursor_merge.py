@@ -41,6 +41,7 @@ class CursorMerger:
                 if report is None or self._describes_predecessor(report, cursor):
                     cursors += [cursor] if name in self._cursors.by_agent else []
                     continue
+                cursor = _drop_fenced_rejections(cursor, report)
                 if name in statuses:
                     with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor counts as not mirrored.
                         cursor = await self._merge_progress(cursor, report, statuses[name])
@@ -201,6 +202,18 @@ def _has_later_commit(cursor: Cursor, history: AgentHistory) -> bool:
     """Return whether `history` is from a clone of this site, at which no session has changed or loaded the cursor."""
     is_known = not {history.owner_id, history.committer_id}.isdisjoint(cursor.list_session_ids())
     return is_known and history.creation_id == cursor.creation_id and history.revision < cursor.revision
+
+
+def _drop_fenced_rejections(cursor: Cursor, report: SiteReport) -> Cursor:
+    """Undo what replaced or removed processes rejected on an unchecked disk. `report` has their earlier rejections."""
+    history = report.histories.get(cursor.agent, AgentHistory())
+    if cursor.session is None or history.owner_id in cursor.list_session_ids():  # This disk knows the latest open.
+        return cursor
+    removed_id = shorten_session_id(report.removed_agents.get(cursor.agent) or "")
+    fenced_ids = {*history.fenced_ids, *history.removed.session_ids, removed_id}
+    rejecter_ids = cursor.session.rejecter_ids
+    rejections = {key: reason for key, reason in cursor.rejections.items() if rejecter_ids.get(key) not in fenced_ids}
+    return replace(cursor, rejections=rejections)
 
 
 def _continues_fenced_session(cursor: Cursor, report: SiteReport) -> bool:

@@ -46,6 +46,8 @@ class Session(msgspec.Struct, frozen=True):
     continued_id: str | None = None  # The short ID of the first session that its process reopened on an unchecked disk.
     continued_number: OpenNumber | None = None  # That of `continued_id`, if a checked disk opened it.
     inherited_load: "Session | None" = None  # If provisional, that of the session which it replaced.
+    # By segment ID, the short session ID that identifies the process which rejected it on an unchecked disk.
+    rejecter_ids: dict[str, str] = {}
 
     def get_unchecked_load(self) -> "Session | None":
         """Return the session that loaded the cursor of this one from its own checkpoint, on an unchecked disk."""

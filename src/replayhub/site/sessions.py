@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
 
-from msgspec.structs import asdict
+from msgspec import structs
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
@@ -103,7 +103,7 @@ class Sessions:
             # An unchecked disk may have forgotten opens, so its count could fence this session after a recovery.
             number = OpenNumber(cursor.creation_id, cursor.open_count) if self._node.is_ready else None
             checkpoint = self._export_committed(cursor)
-            return OpenedCheckpoint(**asdict(checkpoint), disk=self._node.disk.get_version(), number=number)
+            return OpenedCheckpoint(**structs.asdict(checkpoint), disk=self._node.disk.get_version(), number=number)
 
     def _is_applied(self, cursor: Cursor, request: OpenAgent) -> bool:
         """Return whether `request` repeats the open of the present session. Refuse any other load into it."""
@@ -211,6 +211,7 @@ class Sessions:
             continued_id=continued_id,
             continued_number=continued_number,
             inherited_load=replaced.get_unchecked_load() if replaced and is_provisional else None,
+            rejecter_ids=replaced.rejecter_ids if replaced and not self._node.is_ready else {},
         )
 
     def _may_apply_start(self, agent_name: str) -> bool:
@@ -303,14 +304,17 @@ class Sessions:
 
     async def handle_reject(self, _principal: Principal, request: RejectSegment) -> Empty:
         async with self._cursors.locks.hold(request.agent):
-            cursor, _ = self.get_session(request)
+            cursor, session = self.get_session(request)
             rejections = drop_pruned_rejections(self._catalog, cursor.rejections | {request.id: request.reason})
             if len(rejections) > MAX_REJECTION_COUNT and request.id not in cursor.rejections:
                 raise LimitExceededError(
                     f"Agent {request.agent} has rejected {MAX_REJECTION_COUNT} live segments, which is the limit. "
                     "Filter with pull(tasks=...), or have an operator prune them."
                 )
-            await self._cursors.save([replace(cursor, rejections=rejections)])
+            if not self._node.is_ready:  # R17: a recovery may yet reveal that this process was fenced.
+                rejecter_id = session.continued_id or shorten_session_id(session.id)
+                session = structs.replace(session, rejecter_ids=session.rejecter_ids | {request.id: rejecter_id})
+            await self._cursors.save([replace(cursor, rejections=rejections, session=session)])
             return Empty()
 
     def _find_positions(self, segment_ids: list[str], *, must_exist: bool = False) -> BitMap64:
