@@ -128,6 +128,12 @@ def get_status(node: LocalNode) -> HubStatus | SiteStatus:
     return node.create_channel().call(GetStatus())
 
 
+def has_repair_backlog(hub: LocalNode) -> bool:
+    """Lost segments do not count: the history has no payloads, and a hub that finds so keeps them in its backlog."""
+    status = get_status(hub)
+    return status.repair_backlog_count > status.lost_count
+
+
 def create_site_channel(site: LocalNode, hub: LocalNode) -> BlockingChannel:
     """Return a channel to `hub` with the token of `site`, which need not be running."""
     channel, token = hub.create_channel(), NodeDirectory(site.directory).load_token()

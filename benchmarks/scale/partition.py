@@ -20,6 +20,7 @@ from benchmarks.scale.network import (
     create_network,
     create_site_channel,
     get_status,
+    has_repair_backlog,
     query_running_hub,
     report_duration,
     report_figure,
@@ -99,7 +100,7 @@ def _run_split(
     report_figure(f"{label}, all IP traffic of the last hub meanwhile", traffic_bytes / 1e3, "kB")
     for hub in hubs:
         check_lookups(hub, *(itertools.chain(*column) for column in zip(*all_changes, strict=True)))
-    wait_until(lambda: not any(get_status(hub).repair_backlog_count for hub in hubs), "replicas at their homes", 0.5)
+    wait_until(lambda: not any(map(has_repair_backlog, hubs)), "replicas at their homes", 0.5)
 
 
 def _count_sync_requests(hub: LocalNode) -> float:

@@ -20,6 +20,7 @@ from benchmarks.scale.network import (
     create_network,
     create_site_channel,
     get_status,
+    has_repair_backlog,
     read_peak_megabytes,
     report_figure,
     start_nodes,
@@ -106,7 +107,7 @@ class Storm:
     def upload_missed_segments(self) -> list[str]:
         with ThreadPoolExecutor(4) as threads:
             segment_ids = list(threads.map(self._upload_missed, range(self.missed_count)))
-        wait_until(lambda: not any(get_status(hub).repair_backlog_count for hub in self._hubs), "settled replicas")
+        wait_until(lambda: not any(map(has_repair_backlog, self._hubs)), "settled replicas")
         return segment_ids
 
     def _upload_missed(self, _index: int) -> str:

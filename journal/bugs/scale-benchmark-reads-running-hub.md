@@ -7,3 +7,7 @@
 - **Fix:** a running hub's catalog is read through a plain, read-only connection.
 - **Test:** `tests/benchmarks/test_scale.py`.
 - **Cost:** none.
+
+`storm` and `partition` also waited for an empty repair backlog. The history has no payloads, so once the hubs had found
+its 20,000 segments lost, the backlog equalled `lost_count` and the wait never ended. They now ignore lost segments.
+Only the runs of those scenarios check that change.
