@@ -9,8 +9,9 @@ import pytest
 from tests.docs.pages import ROOT, parse_page
 
 
-@pytest.mark.parametrize("page_name", ["README.md", "docs/python-api.md"])
-def test_the_first_example_keeps_its_history_across_restarts(start_network, page_name):
+@pytest.mark.parametrize(("page_name", "expected_values"), [("README.md", {1, 2}), ("docs/python-api.md", {0, 1, 2})])
+def test_the_first_example_keeps_its_history_across_restarts(start_network, page_name, expected_values):
+    """The agent's own rows have the value 0. The README's example passes only pulled rows to its learner."""
     network, checkpoints = start_network(2, 1), []
     source = next(token.content for token in parse_page(ROOT / page_name) if token.info == "python")
     source = re.sub(r'kit="[^"]+"', f'kit="{network.get_agent_kit()}"', source).replace("while True", "for _ in [0]")
@@ -27,6 +28,6 @@ def test_the_first_example_keeps_its_history_across_restarts(start_network, page
 
     writer = network.open_agent("writer")
     network.wait_until_listed([writer.publish({"value": [value]}, "other").segment_id for value in (1, 2, 0.5)])
-    assert run_example(None) >= {1, 2}
-    assert run_example(checkpoints[-1]) >= {1, 2}
-    assert run_example(None) >= {1, 2}
+    assert run_example(None) >= expected_values
+    assert run_example(checkpoints[-1]) >= expected_values
+    assert run_example(None) >= expected_values

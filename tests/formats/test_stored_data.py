@@ -4,7 +4,6 @@ import json
 import shutil
 from pathlib import Path
 
-import apsw
 import msgspec
 import pytest
 
@@ -59,10 +58,6 @@ def test_stored_data_opens(create_network, tmp_path, name):
 def test_import_reads_the_catalog_of_a_removed_hub(tmp_path, name):
     shutil.unpack_archive(Path(__file__).with_name(f"{name}.zip"), tmp_path)
     ids = json.loads((tmp_path / "expected.json").read_text())["ids"]
-    if name == "version-1":  # Its pages are still in the WAL, which has the same format in both versions.
-        connection = apsw.Connection(str(tmp_path / "hub-1" / "catalog.db"))
-        connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
-        connection.close()
     with disk_import._open_catalog_copy(tmp_path / "hub-1") as catalog:
         assert catalog is not None
         lookup = catalog.look_up(ids.values())

@@ -41,7 +41,6 @@ class FaultyPeer:
         self._state = network.create_site_channel(network.sites[0], peer).call(Sync(VectorSummary({}), 0)).hub
         peer.kill()
         self._served_runs = []
-        self.is_serving = True
         self.channel = network.create_site_channel(peer, hub)
         self._session = self.channel.call(Sync(VectorSummary({}), 0, sender=self._state)).session
 
@@ -61,7 +60,7 @@ class FaultyPeer:
                 body = self.rfile.read(int(self.headers["content-length"]))
                 if self.path == "/v1/ping":
                     body = encode({})
-                elif peer.is_serving and self.path == "/v1/sync" and msgspec.msgpack.decode(body, type=Sync).sender:
+                elif self.path == "/v1/sync" and msgspec.msgpack.decode(body, type=Sync).sender:
                     time.sleep(0.02)
                     body = encode(SyncResponse(state, peer._served_runs, is_complete=True))
                 else:
@@ -132,7 +131,7 @@ def test_the_network_works_after_every_mutated_record(peer):
             outcomes.add((kind, is_accepted))
     assert len(outcomes) == 6
 
-    network, peer.is_serving = peer.network, False
+    network = peer.network
     network.hubs[0].restart()
     expected_ids = publish_saved(network.open_agent("writer"), task="after")
     reader = network.open_agent("reader")

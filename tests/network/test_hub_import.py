@@ -19,6 +19,7 @@ from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.base import Upload
 from tests.harness import create_segment, upload_segment, wait_until
 from tests.network.test_removal_safety import import_directory, wait_for_links
+from tests.robustness.test_ownership import UNOWNED_ARCHIVE_PATH
 
 
 @pytest.fixture
@@ -45,6 +46,24 @@ def test_file_that_the_disks_catalog_lacks_is_an_error(abandoned):
     result = import_directory(network, hub, expected_exit_code=1)
 
     assert (result["unsaved_count"], list(result["errors"])) == (1, [segment_id])
+
+
+def test_disk_of_a_killed_hub_of_the_first_release_is_imported(start_network, tmp_path):
+    """All records of its catalog are still in the write-ahead log."""
+    shutil.unpack_archive(UNOWNED_ARCHIVE_PATH, tmp_path)
+    ids = json.loads((tmp_path / "expected.json").read_text())["ids"]
+    saved_ids = sorted(set(ids.values()) - {ids["pruned"], ids["queued"]})
+    network = start_network(3, 1)
+    (hub := network.hubs[2]).kill()
+    wait_for_links(network.hubs[:2], 1)
+    network.hubs[0].channel.call(RemoveHub(hub.name, is_dead=True, abandon_last_copies=True))
+    hub.restore_data(tmp_path / "hub-1")
+
+    result = import_directory(network, hub, "--yes", expected_exit_code=1)
+
+    assert (result["imported_count"], result["applied_prune_count"]) == (len(saved_ids), 1)
+    assert ["schema" in command for command in result["errors"]] == [True], result  # Only the operator repeats it.
+    network.wait_until_listed(saved_ids, [*network.hubs[:2], *network.sites])
 
 
 def test_later_schema_does_not_refuse_a_saved_segment(abandoned, tmp_path):

@@ -16,6 +16,7 @@ from replayhub.transport.messages.replication import MAX_REPORT_BYTES, GetSiteRe
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_COUNT, AgentStatus, LinkStatus
 from tests.harness import create_arrays, get_sorted_ids, publish_saved, pull_segments, run_cli, wait_until
 from tests.harness.access import is_token_accepted, read_token, run_join
+from tests.harness.waiting import TIMEOUT_SECONDS
 
 
 def fetch_report(network, agent_name):
@@ -88,7 +89,9 @@ def test_highly_compressed_cursors_do_not_stop_a_capped_hub(start_network):
 
     for _ in range(45):
         writer.publish(create_arrays(50_000), task="liver")
+    writer.flush(TIMEOUT_SECONDS)  # Unlike a receipt, it accepts that the cap has pruned a saved segment.
     wait_until(writer.list_pruned)
+    wait_until(lambda: network.hubs[0].get_status().segment_count < 45)
     network.run_admin_cli("site", "revoke", "site-1", "--yes")
 
 
