@@ -3,6 +3,7 @@
 import pytest
 
 from replayhub import AgentFencedError
+from replayhub.transport.messages.safety import RemoveAgent
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ES5: a fenced process is refused only later")
@@ -29,3 +30,34 @@ def test_rejection_by_a_fenced_process_does_not_return_through_a_successor(world
     successor.load_state_dict(checkpoint)
     world.advance_time(60)
     assert [segment.id for segment in successor.pull()] == [segment_id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH4: stored rejections count as the removed agent's")
+def test_offline_rejection_by_a_removed_agents_successor_outlasts_a_restart(world):
+    [segment_id] = world.add_segments(1)
+    world.open_agent()
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.open_agent()
+    world.roll_back_site(offline_seconds=20)
+    world.open_agent().reject(segment_id, "rightful")
+    world.site.crash()
+    world.site.start()
+    world.advance_time(60)
+    assert not list(world.open_agent().pull())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH3: a rolled-back disk does not know of the removal")
+def test_removed_agents_checkpoint_that_is_loaded_offline_withholds_no_rejected_segment(world):
+    rejected_id, _ = world.add_segments(2)
+    agent = world.open_agent()
+    agent.reject(rejected_id, "unusable")
+    list(agent.pull())
+    checkpoint = agent.state_dict()
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.open_agent()
+    world.roll_back_site(offline_seconds=20)
+    world.open_agent().load_state_dict(checkpoint)
+    world.advance_time(60)
+    assert [segment.id for segment in world.open_agent().pull()] == [rejected_id]

@@ -223,17 +223,19 @@ class Sessions:
 
     async def _apply_reserved_keys(self, cursor: Cursor, dot_set: DotSet) -> tuple[Cursor, DotSet]:
         """Remove the entries with reserved keys from `dot_set`, and apply them to the agent of `cursor`."""
-        by_task = dict(dot_set.by_task)
+        by_task, unlearned = dict(dot_set.by_task), BitMap64()
         if rejected_key := next((key for key in by_task if key.startswith(REJECTED_KEY_PREFIX)), None):
             rejected, creation_id = by_task.pop(rejected_key), rejected_key.removeprefix(REJECTED_KEY_PREFIX)
-            if not self._is_predecessor(cursor, creation_id):
+            if self._is_predecessor(cursor, creation_id):  # Its pulls have added the rejected dots that they passed.
+                unlearned = self._find_positions(list(merge_rejections(self._catalog, {}, rejected)))
+            else:
                 cursor = cursor.with_alias(creation_id)
                 cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
         if repeated := by_task.pop(REPEATED_KEY, None):
             await self._repeats.restore_positions(cursor.agent, repeated)
         if skipped := by_task.pop(SKIPPED_KEY, None):
             cursor = replace(cursor, handed=cursor.handed | DotSet(by_task={SKIPPED_KEY: skipped}))
-        return cursor, DotSet(dot_set.any_task, by_task)
+        return cursor, DotSet(dot_set.any_task, by_task).without_positions(unlearned)
 
     def _is_predecessor(self, cursor: Cursor, creation_id: str) -> bool:
         """Return whether `creation_id` identifies a removed agent that had the name of `cursor`."""
