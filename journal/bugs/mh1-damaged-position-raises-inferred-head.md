@@ -10,6 +10,11 @@
 - **Cost:** one more query for each stream, and for each damaged record at its end. Not measured. The hub no longer waits for
   such records, which it cannot read, if its peers count as intact.
 
+## Still open
+
 No record's checksum covers its stream's ID. With the second bit in the index of IDs, the tester saw duplicate adds spread
 under a wrong ID, while listings and deliveries stayed right. That is unchanged. Comparing the index with `streams` was suggested
 and not coded: by reading, it would drop a stream that no peer knows when only its row of `streams` is damaged.
+A second model tester saw the duplicate stream again, on real processes, and not in one run of commit 0fd341e.
+Only a stream of adds was tried.
+`tests/known_issues/test_catalog_damage.py` shows the wrong ID, as an expected failure.

@@ -7,7 +7,8 @@
   a removed agent's rejections, but left those dots.
 - **Fix:** loading a removed agent's checkpoint removes every add of its rejected segments from the cursor.
 - **Test:** `tests/safety/test_removed_agent_checkpoints.py`.
-- **Cost:** the successor also gets a segment again that the removed agent had learned before rejecting it.
+- **Cost:** the successor also gets a segment again that the removed agent had learned before rejecting it
+  ([NS1](ns1-successor-gets-skipped-or-learned-segment.md)).
 
 ## Still open
 

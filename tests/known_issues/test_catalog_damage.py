@@ -8,6 +8,7 @@ import apsw
 import pytest
 
 from replayhub.catalog.damaged_catalog import infer_streams, read_text_value
+from replayhub.catalog.damaged_log import recompute_log_checksums
 from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.page_checksums import PAGE_BYTES, open_connection
 from replayhub.catalog.records import Kind
@@ -85,3 +86,20 @@ def test_streams_are_salvaged_without_node_state_or_a_peer(start_network):
         pytest.fail("The intact catalog has no streams.")
     erase_root_page(hub, "node_state")
     assert infer_streams(path, owner)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH1: no checksum covers a stream's ID in the log")
+def test_flipped_bit_in_the_logs_index_of_stream_ids_creates_no_stream(tmp_path):
+    shutil.unpack_archive(Path(__file__).parents[1] / "formats/version-3.zip", tmp_path)
+    path, log_path = tmp_path / "hub-1/catalog.db", tmp_path / "hub-1/catalog.db-wal"
+    with contextlib.closing(open_connection(path)) as connection:
+        connection.config(apsw.SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1)
+        connection.execute("PRAGMA wal_checkpoint(TRUNCATE); REINDEX streams").fetchall()  # The log has only the index.
+        stream_ids = {stream_id for (stream_id,) in connection.execute("SELECT id FROM streams")}
+    owner = read_text_value(path, "owner")
+    if {stream.id for stream in infer_streams(path, owner)} != stream_ids:
+        pytest.fail("The inferred streams of the intact catalog differ from stream_ids.")
+    log = bytearray(log_path.read_bytes())
+    log[log.rindex(max(stream_ids).to_bytes(8)) + 3] ^= 1
+    log_path.write_bytes(recompute_log_checksums(bytes(log)))  # As in the copy for a salvage.
+    assert {stream.id for stream in infer_streams(path, owner)} <= stream_ids

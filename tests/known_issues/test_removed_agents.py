@@ -1,4 +1,4 @@
-"""Removals of agents that a restore undoes."""
+"""Removals of agents that a restore undoes, and the checkpoints of removed agents."""
 
 import pytest
 
@@ -6,6 +6,9 @@ from replayhub.transport.messages.safety import RemoveAgent
 
 UNREPORTED_REMOVAL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K35: only the site's lost disk had the removal"
+)
+AMBIGUOUS_REJECTION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="NS1: a cursor does not record why it has a rejected dot"
 )
 
 
@@ -20,3 +23,26 @@ def test_removal_outlasts_a_restore(world, is_offline):
     world.network.dropped_pairs.clear()
     world.rebuild_site(world.site.backup)
     assert [agent.name for agent in world.site.node.get_status().agents] == []
+
+
+@pytest.mark.parametrize(
+    ("start", "is_rejected"),
+    [
+        ("now", False),
+        ("all", False),
+        pytest.param("now", True, marks=AMBIGUOUS_REJECTION),
+        pytest.param("all", True, marks=AMBIGUOUS_REJECTION),
+    ],
+)
+def test_removed_agents_checkpoint_covers_what_it_had_skipped_or_learned(world, start, is_rejected):
+    [segment_id] = world.add_segments(1)
+    agent = world.open_agent(start=start)
+    if [segment.id for segment in agent.pull()] != ([segment_id] if start == "all" else []):
+        pytest.fail(f"The first pull contradicts start={start!r}.")
+    if is_rejected:
+        agent.reject(segment_id, "unusable")
+    checkpoint = agent.state_dict()
+    world.call_node(world.site, RemoveAgent("learner"))
+    successor = world.open_agent()
+    successor.load_state_dict(checkpoint)
+    assert not list(successor.pull())

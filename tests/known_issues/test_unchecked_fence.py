@@ -61,3 +61,27 @@ def test_removed_agents_checkpoint_that_is_loaded_offline_withholds_no_rejected_
     world.open_agent().load_state_dict(checkpoint)
     world.advance_time(60)
     assert [segment.id for segment in world.open_agent().pull()] == [rejected_id]
+
+
+@pytest.mark.parametrize(
+    "is_rolled_back",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH6: the merge drops the load"),
+        ),
+    ],
+)
+def test_load_by_a_removed_agents_successor_outlasts_its_process(world, is_rolled_back):
+    world.add_segments(1)
+    agent = world.open_agent()
+    list(agent.pull())
+    checkpoint = agent.state_dict()
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    if is_rolled_back:
+        world.roll_back_site(offline_seconds=20)
+    world.open_agent().load_state_dict(checkpoint)
+    world.advance_time(60)
+    assert not list(world.open_agent().pull())
