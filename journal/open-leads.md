@@ -64,6 +64,8 @@ Most of these were seen once, on an overloaded machine.
 - In the simulator, all hubs stayed `is_congested`, even one with 20% of its cap free, so none moved a replica.
 - K34: in one run on emulated guests, `verify` took up to 62 s for 197 segments of 1 MB ([the run](black-box-check.md)).
 - Part of K50: a site's memory rose by 19 MB in one step of a one-hour [soak test](soak.md).
+- `test_checks_pass_during_uploads` failed once at a load average of about 70 on 8 cores. The hubs' requests to each other had
+  timed out, and `status --check` reported the resulting unconfirmed copies.
 - The Prometheus alert test failed once, for an unknown reason. So did [a test of lost segments](bugs/lost-segment-request-test.md).
 - After a hub joined under faults, two outboxes together saved only 1.5 segments a second for 40 s, and no upload failed.
 - In two runs with up to 2,700 segments, outboxes shrank by only 2 to 12 segments a second, and one run timed out.

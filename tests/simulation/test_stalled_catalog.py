@@ -71,6 +71,26 @@ def test_site_reads_a_segment_whose_holders_both_have_a_full_catalog_disk(world,
     assert [segment.id for segment in agent.pull()] == [live_id]
 
 
+def test_prune_succeeds_if_it_is_the_write_that_releases_the_reserve(world, monkeypatch):
+    async def run_with_one_failure(_function):
+        monkeypatch.setattr(runner, "_run_blocking", run_blocking)
+        raise apsw.FullError("The simulated disk is full.")
+
+    async def append_on_full_disk(*arguments):
+        monkeypatch.setattr(catalog, "append_records", append_records)
+        monkeypatch.setattr(runner, "_run_blocking", run_with_one_failure)
+        return await append_records(*arguments)
+
+    pruned_id, live_id = world.add_segments(2)
+    catalog, runner = world.hubs[0].node.catalog, world.hubs[0].node.database.runner
+    append_records, run_blocking = catalog.append_records, runner._run_blocking
+    monkeypatch.setattr(catalog, "append_records", append_on_full_disk)
+
+    world.apply_prune([pruned_id])
+
+    assert [list_segment_ids(hub) for hub in world.hubs] == [{live_id}] * 3
+
+
 def fill_catalog_disk(world, monkeypatch):
     """Return a segment's ID, a peer of its full holder, and a coroutine function that reads it from that holder."""
     [segment_id] = world.add_segments(1)

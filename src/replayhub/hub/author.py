@@ -9,7 +9,7 @@ from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE, ORIGIN_BITS, Add, Dot, Kind, Prune, create_stream_id, pack_ids
 from replayhub.catalog.settings import Setting
 from replayhub.concurrency import get_time
-from replayhub.errors import ConflictError, UnavailableError
+from replayhub.errors import ConflictError, StorageFullError, UnavailableError
 from replayhub.hub.authorization import authorize_setting
 from replayhub.node.clock import NetworkClock
 from replayhub.node.environment import Environment
@@ -64,7 +64,10 @@ class RecordAuthor:
                 adds = [add for segment_adds in lookup.adds.values() for add in segment_adds.values()]
                 tasks, agents = tuple(sorted({add.task for add in adds})), tuple(sorted({add.agent for add in adds}))
                 prune = Prune(pack_ids(new_ids), actor, reason, self._get_wall_time(), tasks, agents)
-                dot = await self.publish_records(Kind.PRUNE, [prune])
+                try:
+                    dot = await self.publish_records(Kind.PRUNE, [prune])
+                except StorageFullError:  # The write was rolled back, and has released a part of the catalog's reserve.
+                    dot = await self.publish_records(Kind.PRUNE, [prune])
             busy_seconds = get_time() - start_time
         return dot
 
