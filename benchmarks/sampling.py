@@ -14,7 +14,7 @@ from benchmarks.scale.history import build_catalog, open_database
 from replayhub.catalog.catalog import Catalog
 from replayhub.concurrency import cancel_tasks
 from replayhub.errors import UnavailableError
-from replayhub.site.sampling import SegmentSampler
+from replayhub.site.delivery.sampling import SegmentSampler
 from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, SampleSegments
 
 STREAM_COUNT = 60

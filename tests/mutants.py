@@ -20,37 +20,37 @@ class Mutant(NamedTuple):
 MUTANTS = {
     "R1": Mutant(
         "Every hub process uses the same origin",
-        "hub/author.py",
+        "hub/catalog/record_writer.py",
         "environment.random.getrandbits(ORIGIN_BITS)",
         "1",
     ),
     "R1-restart": Mutant(
         "A hub derives its origin from its name",
-        "hub/author.py",
+        "hub/catalog/record_writer.py",
         "environment.random.getrandbits(ORIGIN_BITS)",
         "int.from_bytes(check_writable.__self__.name.encode()[-6:])",
     ),
     "R2": Mutant(
         "A record takes effect without a second hub",
-        "hub/author.py",
+        "hub/catalog/record_writer.py",
         "        # R2: a dot is in effect",
         "        await self._catalog.confirm_pending(dict([dot]))\n        # R2: a dot is in effect",
     ),
     "R4": Mutant(
         'A hub answers "saved" without the second copy',
-        "hub/upload.py",
+        "hub/replication/upload.py",
         ", self._forward_segment(incoming, upload))",
         ")",
     ),
     "R5": Mutant(
         "A hub deletes files that its database does not know",
-        "hub/replicas.py",
+        "hub/replicas/store.py",
         "await self.index.insert_held(Upload(item, status.size) for item, status in statuses.items() if status)",
         "self._volume.delete_files(statuses)",
     ),
     "R6": Mutant(
         "A hub evicts a replica that is not at home without any vouch",
-        "hub/repair.py",
+        "hub/replication/repair.py",
         "        await self._index.record_attempts(settled, unsettled)",
         "        ids = [row.id for row in unsettled if own_name not in placement.select_homes(row.id)]\n"
         "        with self._replicas.mark_for_eviction(ids) as nonce:\n"
@@ -59,7 +59,7 @@ MUTANTS = {
     ),
     "R6-hash": Mutant(
         "A hub vouches for a replica without hashing it",
-        "hub/replicas.py",
+        "hub/replicas/store.py",
         " if await self.verify_replica(item, from_disk=True)]",
         "]",
     ),
@@ -83,13 +83,13 @@ MUTANTS = {
     ),
     "R10": Mutant(
         "A hub still counts the bytes of pruned segments",
-        "hub/usage_index.py",
+        "hub/retention/usage_index.py",
         "site.byte_count -= size",
         "site.byte_count -= size // 2",
     ),
     "R10-consent": Mutant(
         "Lower caps prune without consent",
-        "hub/capacity.py",
+        "hub/retention/capacity.py",
         "return max(limits)",
         "return current_limit or math.inf",
     ),
@@ -101,31 +101,31 @@ MUTANTS = {
     ),
     "R12-majority": Mutant(
         "A hub recovers from a majority instead of from every member",
-        "hub/readiness.py",
+        "hub/recovery/readiness.py",
         "lambda: not self.list_awaited_hubs() or",
         "lambda: 2 * len(self.list_awaited_hubs()) <= len(disks) or",
     ),
     "R13": Mutant(
         "A leaving hub does not wait for its replicas to move",
-        "hub/membership.py",
+        "hub/membership/changes.py",
         "self._replicas.is_empty",
         "True",
     ),
     "R14": Mutant(
         "A batch is handed over before it is durable",
-        "site/delivery.py",
+        "site/delivery/pull_requests.py",
         "await self._cursors.save([",
         "self._cursors.by_agent[cursor.agent], = ([",
     ),
     "R15": Mutant(
         "A commit covers segments that were not yielded",
-        "site/sessions.py",
+        "site/agents/sessions.py",
         "request.unyielded_ids + unreceived_ids",
         "[]",
     ),
     "R16": Mutant(
         "A rebuilt site does not treat the catalog as handed",
-        "site/recovery.py",
+        "site/recovery/procedure.py",
         "DotSet(self._catalog.add_positions.copy())",
         "DotSet()",
     ),
@@ -137,13 +137,13 @@ MUTANTS = {
     ),
     "R16-removal": Mutant(
         "A recovering site skips a hub that has not synced since a dead hub's removal",
-        "site/recovery.py",
+        "site/recovery/procedure.py",
         "await self._check_hub_is_redundant(hub_name)",
         "pass",
     ),
     "R17": Mutant(
         "A segment whose download fails is skipped",
-        "site/pull_scan.py",
+        "site/delivery/pull_scan.py",
         "self._deferred.update(",
         "self.skipped.update(",
     ),

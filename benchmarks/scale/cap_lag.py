@@ -18,7 +18,7 @@ from benchmarks.scale.network import (
     wait_until,
 )
 from replayhub.deployment.local_network import LocalNode
-from replayhub.hub.capacity import EFFICIENT_PRUNE_SIZE, TOLERANCE_FRACTION, compute_limit
+from replayhub.hub.retention.capacity import EFFICIENT_PRUNE_SIZE, TOLERANCE_FRACTION, compute_limit
 
 RETAINED_FRACTION = 0.998
 

@@ -22,7 +22,7 @@ from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.database import Database
 from replayhub.catalog.records import ORIGIN_BITS, Add, Kind, Run, create_stream_id
 from replayhub.concurrency import cancel_tasks, run_in_thread
-from replayhub.hub.replica_index import ReplicaIndex
+from replayhub.hub.replicas.index import ReplicaIndex
 from replayhub.node.placement import Placement
 from replayhub.segment.encoding import encode_segment
 from replayhub.store.disk import DiskVolume

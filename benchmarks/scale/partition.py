@@ -29,7 +29,7 @@ from benchmarks.scale.network import (
 )
 from benchmarks.scale.wan import Wan, create_wan_inventory
 from replayhub.deployment.local_network import LocalNode
-from replayhub.hub.capacity import EFFICIENT_PRUNE_SIZE
+from replayhub.hub.retention.capacity import EFFICIENT_PRUNE_SIZE
 from replayhub.transport.messages.admin import LookUpSegments, PruneSegments
 from replayhub.transport.messages.base import Upload
 

@@ -35,7 +35,7 @@ from benchmarks.scale.upload_probe import save_segment
 from replayhub.catalog.vectors import VectorSummary
 from replayhub.client.listing import iterate_segments
 from replayhub.deployment.local_network import LocalNode
-from replayhub.hub.repair import TOPOLOGY_INTERVAL_SECONDS
+from replayhub.hub.replication.repair import TOPOLOGY_INTERVAL_SECONDS
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.status import ListSegments
 from replayhub.transport.messages.sync import Sync

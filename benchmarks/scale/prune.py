@@ -18,7 +18,7 @@ from benchmarks.scale.network import (
 )
 from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE
-from replayhub.hub.capacity import EFFICIENT_PRUNE_SIZE
+from replayhub.hub.retention.capacity import EFFICIENT_PRUNE_SIZE
 from replayhub.transport.messages.admin import PruneSegments
 
 RECORD_COUNT = 2000

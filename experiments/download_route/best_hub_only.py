@@ -3,7 +3,7 @@
 import math
 
 from replayhub.node import source_load
-from replayhub.site import prefetch
+from replayhub.site.delivery import prefetch
 
 source_load.BACKLOG_DOWNLOAD_COUNT = math.inf
 prefetch.PREFETCH_CONCURRENCY = 4

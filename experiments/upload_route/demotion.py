@@ -5,9 +5,9 @@ from collections import defaultdict
 from unittest.mock import patch
 
 from replayhub.concurrency import get_time
-from replayhub.hub.upload import UploadReceiver
+from replayhub.hub.replication.upload import UploadReceiver
 from replayhub.node.upload_attempt import UploadAttempt
-from replayhub.site.uploader import Uploader
+from replayhub.site.outbox.uploader import Uploader
 
 FIRST_DEMOTION_SECONDS = 10.0
 MAX_DEMOTION_SECONDS = 160.0

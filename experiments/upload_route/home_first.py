@@ -4,7 +4,7 @@ from contextvars import ContextVar
 from unittest.mock import patch
 
 from replayhub.node.placement import Placement
-from replayhub.site import uploader
+from replayhub.site.outbox import uploader
 
 hub_ranking = ContextVar("hub_ranking")
 save_segment, upload_hedged = uploader.Uploader._save_segment, uploader.upload_hedged

@@ -14,8 +14,8 @@ from pathlib import Path
 
 from benchmarks.rounds.analysis import compute_percentile
 from benchmarks.rounds.replayhub_system import ReplayHubClient
-from replayhub.hub.author import RecordAuthor
-from replayhub.hub.upload import UploadReceiver
+from replayhub.hub.catalog.record_writer import RecordWriter
+from replayhub.hub.replication.upload import UploadReceiver
 from replayhub.store.incoming import IncomingSegment
 from replayhub.transport.client import HttpsChannel
 
@@ -56,7 +56,7 @@ def install_tracing():
     trace_method(HttpsChannel, "put_segment")
     trace_method(UploadReceiver, "save_segment")
     trace_method(UploadReceiver, "store_second_copy")
-    trace_method(RecordAuthor, "publish_add")
+    trace_method(RecordWriter, "publish_add")
 
 
 def load_saves(paths):

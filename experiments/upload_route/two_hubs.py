@@ -10,9 +10,9 @@ import msgspec
 
 from replayhub.concurrency import gather_all
 from replayhub.hub.hub import Hub
-from replayhub.hub.upload import UploadReceiver
+from replayhub.hub.replication.upload import UploadReceiver
 from replayhub.node.placement import Placement
-from replayhub.site.uploader import Uploader
+from replayhub.site.outbox.uploader import Uploader
 from replayhub.transport.messages.base import UploadResult
 
 POLL_SECONDS = 0.005

@@ -1,5 +1,5 @@
 """Restores as many replicas at a time during uploads as otherwise. See journal/repair.md."""
 
-from replayhub.hub import restoration
+from replayhub.hub.replication import rereplication
 
-restoration.ACQUISITION_CONCURRENCY_DURING_UPLOADS = restoration.ACQUISITION_CONCURRENCY
+rereplication.ACQUISITION_CONCURRENCY_DURING_UPLOADS = rereplication.ACQUISITION_CONCURRENCY

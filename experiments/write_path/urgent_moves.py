@@ -2,6 +2,6 @@
 
 import math
 
-from replayhub.hub import repair
+from replayhub.hub.replication import repair
 
 repair.MIN_DEFERRABLE_BYTES = math.inf

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
-from replayhub.deployment.owner_inference import OwnerInference
 from replayhub.deployment.ownership import Ownership
+from replayhub.migrations.owner_inference import OwnerInference
 from replayhub.transport.tokens import hash_token
 
 
@@ -17,6 +17,6 @@ def test_rebuilt_site_accepts_its_own_data_after_both_of_its_tokens_were_reissue
     world.advance_time(10)
     world.reissue_site_token()
     identity = SimpleNamespace(name=site.name, network_id="network", settings=site.node.list_bootstrap_settings())
-    inference = OwnerInference(site.node, identity, Ownership(tmp_path, identity))
+    inference = OwnerInference(site.node, identity.settings, Ownership(tmp_path, identity).refuse_data)
     verification = inference.verify_owner(lambda _service: contextlib.nullcontext(), asyncio.Event())
     world.run_coroutine(asyncio.wait_for(verification, 60), site)

@@ -8,7 +8,7 @@ from tests.docs.pages import ROOT, parse_page
 
 
 def test_documented_loop_continues_beyond_the_rejection_limit(world, monkeypatch):
-    monkeypatch.setattr("replayhub.site.sessions.MAX_REJECTION_COUNT", 2)
+    monkeypatch.setattr("replayhub.site.agents.sessions.MAX_REJECTION_COUNT", 2)
     monkeypatch.setattr("replayhub.Agent", lambda name, kit: world.open_agent(name))
     world.add_segments(3)
     source = next(token.content for token in parse_page(ROOT / "docs/python-api.md") if token.info == "python")

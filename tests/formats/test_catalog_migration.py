@@ -12,8 +12,8 @@ import pytest
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.concurrency import run_in_thread
-from replayhub.deployment import catalog_migration
-from replayhub.deployment.catalog_migration import migrate_catalog
+from replayhub.migrations import catalog_format
+from replayhub.migrations.catalog_format import migrate_catalog
 from replayhub.store.volume import DiskError
 
 TABLES = ["records", "id_index", "gaps", "duplicate_adds", "home_usage", "replica_totals", "site_reports", "node_state"]
@@ -76,7 +76,7 @@ def test_other_damage_is_reported(directory, statement):
 def test_migrated_catalog_whose_header_announces_no_checksums_is_damaged(directory):
     migrate_catalog(path := directory / "catalog.db")
     content = bytearray(path.read_bytes())
-    content[catalog_migration.TRAILER_SIZE_OFFSET] = 0
+    content[catalog_format.TRAILER_SIZE_OFFSET] = 0
     path.write_bytes(content)
     with pytest.raises(DatabaseDamagedError):
         migrate_catalog(path)
@@ -94,7 +94,7 @@ def test_interrupted_migration_is_repeated(directory, expected_tables, tmp_path,
 
     with monkeypatch.context() as patches:
         for name in "_list_tables", "sync_path":
-            patches.setattr(catalog_migration, name, copy_before(getattr(catalog_migration, name)))
+            patches.setattr(catalog_format, name, copy_before(getattr(catalog_format, name)))
         migrate_catalog(directory / "catalog.db")
     assert list(map(read_migrated_tables, copies)) == 4 * [expected_tables]
 
@@ -119,7 +119,7 @@ def test_damage_that_does_not_repeat_is_a_read_error(directory, expected_tables,
         monkeypatch.undo()
         raise apsw.CorruptError("database disk image is malformed")  # SQLite's own VFS reports EIO like this.
 
-    monkeypatch.setattr(catalog_migration, "_list_tables", fail_once)
+    monkeypatch.setattr(catalog_format, "_list_tables", fail_once)
     assert read_migrated_tables(directory) == expected_tables
 
 

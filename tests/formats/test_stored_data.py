@@ -10,7 +10,7 @@ import pytest
 from replayhub import SchemaMismatchError
 from replayhub.catalog.settings import RetentionLimit
 from replayhub.deployment import disk_import
-from replayhub.site.cursors import _Details
+from replayhub.site.agents.cursors import _Details
 from replayhub.store.data_directory import initialize_data_directory
 from tests.harness import compute_sorted_hashes, create_arrays, pull_segments
 

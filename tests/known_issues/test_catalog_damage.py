@@ -13,8 +13,8 @@ from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.page_checksums import PAGE_BYTES, open_connection
 from replayhub.catalog.records import Kind
 from replayhub.catalog.settings import SchemaPolicy
-from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.errors import SegmentPrunedError, UnavailableError
+from replayhub.migrations.catalog_format import migrate_catalog
 from replayhub.transport.messages.admin import PruneSegments
 from tests.harness.altered_records import alter_record, count_unresolved_records
 from tests.network.test_catalog_salvage import erase_root_page

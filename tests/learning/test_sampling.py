@@ -7,7 +7,7 @@ from benchmarks.scale.history import open_database
 from replayhub import UnavailableError
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Add, Prune
-from replayhub.site import sampling
+from replayhub.site.delivery import sampling
 from replayhub.transport.messages.reader import SampleSegments
 from tests.catalog.helpers import merge_records
 

@@ -1,7 +1,7 @@
 import pytest
 
 from replayhub.monitoring.status_metrics import generate_samples
-from replayhub.site.reporter import IDLE_INTERVAL_SECONDS
+from replayhub.site.reports.reporter import IDLE_INTERVAL_SECONDS
 from replayhub.transport.messages.status import GetStatus
 from tests.harness import create_arrays
 

@@ -40,7 +40,7 @@ def test_verify_detects_a_damaged_page_that_the_hub_has_cached(start_network):
 
 @pytest.mark.parametrize("expected_fault_count", [0, 1])
 def test_scrub_reaches_the_last_page(world, monkeypatch, expected_fault_count):
-    monkeypatch.setattr("replayhub.hub.catalog_requests.SCRUB_PAGE_COUNT", 3)
+    monkeypatch.setattr("replayhub.hub.catalog.catalog_requests.SCRUB_PAGE_COUNT", 3)
     hub = world.hubs[0]
     world.add_segments(1)
     page = world.call_node(hub, ScrubCatalog())

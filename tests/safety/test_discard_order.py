@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from replayhub.errors import AgentFencedError, NotFoundError, StorageFullError, UnavailableError
 from replayhub.names import REPAIR_AGENT
-from replayhub.site.outbox import MAX_REPEAT_COUNT
-from replayhub.site.reporter import DISCARDS_KEY
+from replayhub.site.outbox.queue import MAX_REPEAT_COUNT
+from replayhub.site.reports.reporter import DISCARDS_KEY
 from replayhub.transport.messages.agent import Flush, OpenAgent
 from replayhub.transport.messages.replication import Discard
 from replayhub.transport.messages.safety import DiscardOutbox, ListOutbox, RemoveAgent
@@ -26,7 +26,7 @@ class Scenario:
         self.world, self.site, self.upload = world, world.sites[0], world.create_upload(0)
         self.call = world.create_channel(self.site).call
         self._monkeypatch = monkeypatch
-        monkeypatch.setattr("replayhub.site.egress.Egress.may_upload_to", lambda _self, _link: False)
+        monkeypatch.setattr("replayhub.site.outbox.upload_policy.Egress.may_upload_to", lambda _self, _link: False)
 
     async def publish_segment(self, agent="producer"):
         await self.world.publish_segment(replace(self.upload, agent=agent))
@@ -152,7 +152,7 @@ def test_republication_by_an_earlier_release(run_scenario, monkeypatch, is_resto
         await node.reporter.sync_reports()
         await scenario.publish_segment()
         scenario.site.disk.durable.metadata.clear()
-        monkeypatch.setattr("replayhub.site.outbox.HAS_RECORDS_KEY", "unset_key")
+        monkeypatch.setattr("replayhub.site.outbox.queue.HAS_RECORDS_KEY", "unset_key")
         await (scenario.restore_site(empty_backup, scenario.take_backup()) if is_restored else scenario.restart_site())
         await scenario.restart_site()
         assert await scenario.resume_uploads() == expected
@@ -208,7 +208,7 @@ NO_COPY_OF_DISCARD = pytest.mark.xfail(
 )
 def test_discard_that_no_hub_stores(run_scenario, monkeypatch, cause, is_carried_over):
     if cause == "full_list":
-        monkeypatch.setattr("replayhub.site.discards.MAX_DISCARD_COUNT", 0)
+        monkeypatch.setattr("replayhub.site.outbox.discards.MAX_DISCARD_COUNT", 0)
 
     async def script(scenario):
         await scenario.publish_segment()
@@ -411,7 +411,7 @@ def test_restore_deletes_a_discarded_file_that_an_earlier_release_queued(run_sce
         await scenario.publish_segment()
         scenario.site.disk.durable.metadata.clear()
         scenario.site.disk.durable.names[scenario.upload.id].modified_time += 0.01
-        monkeypatch.setattr("replayhub.site.outbox.HAS_RECORDS_KEY", "unset_key")
+        monkeypatch.setattr("replayhub.site.outbox.queue.HAS_RECORDS_KEY", "unset_key")
         await scenario.restart_site()
         backup = scenario.take_backup()
         if not preserves_times:

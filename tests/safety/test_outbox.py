@@ -4,7 +4,7 @@ import pytest
 
 from replayhub import NotFoundError
 from replayhub.cli.outbox import DISCARD_BATCH_SIZE
-from replayhub.site.outbox_listing import PAGE_ENTRY_COUNT
+from replayhub.site.outbox.listing import PAGE_ENTRY_COUNT
 from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.safety import ListOutbox, SetSchema
 from tests.harness import create_arrays, publish_saved, run_cli, wait_until

@@ -68,7 +68,7 @@ def test_publish_prints_every_result_if_one_file_is_discarded(world, run_command
 
 @pytest.mark.parametrize(("has_record", "expected_count"), [(True, 0), (False, 1)])
 def test_flush_waits_for_an_unrecorded_file_but_no_anonymous_one(world, monkeypatch, has_record, expected_count):
-    monkeypatch.setattr("replayhub.site.egress.Egress.may_upload_to", lambda _self, _link: False)
+    monkeypatch.setattr("replayhub.site.outbox.upload_policy.Egress.may_upload_to", lambda _self, _link: False)
     world.run_coroutine(world.publish_segment(replace(world.create_upload(0), agent=UNKNOWN_NAME)))
     assert world.call_node(world.site, Flush("idle")) == 0
     world.site.take_backup()
@@ -102,7 +102,7 @@ def test_repeat_of_an_interrupted_discard_fails_while_a_prune_is_needed(world, r
 
 
 def test_repeat_of_a_final_discard_succeeds(world, run_command, monkeypatch):
-    monkeypatch.setattr("replayhub.site.uploader.Uploader._list_hubs", lambda _self: [])
+    monkeypatch.setattr("replayhub.site.outbox.uploader.Uploader._list_hubs", lambda _self: [])
     world.network.dropped_pairs.clear()
     world.advance_time(30)
     world.open_agent().publish(create_arrays(), "liver")
@@ -171,7 +171,7 @@ def test_discard_does_not_examine_every_held_segment_for_each_deletion(world, mo
 
 @pytest.mark.parametrize("option", ["--since", "--until", "--agent"])
 def test_discard_names_and_holds_a_file_without_a_record(world, run_command, monkeypatch, option):
-    monkeypatch.setattr("replayhub.site.uploader.Uploader._list_hubs", lambda _self: [])
+    monkeypatch.setattr("replayhub.site.outbox.uploader.Uploader._list_hubs", lambda _self: [])
     world.network.dropped_pairs.clear()
     agent = world.open_agent()
     segment_id = agent.publish(create_arrays(), "liver").segment_id

@@ -8,7 +8,7 @@ import pytest
 
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import AuthenticationError, ConfigurationError, UnavailableError
-from replayhub.site.outbox import OutboxEntry
+from replayhub.site.outbox.queue import OutboxEntry
 from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.safety import DiscardOutbox, SetSchema
 from tests.harness import create_arrays, create_segment, publish_saved, run_cli, upload_segment, wait_until
@@ -44,7 +44,7 @@ def test_acknowledged_discard_survives_the_immediate_loss_of_the_disk(start_netw
 
 
 def test_full_discard_list_forgets_nothing(monkeypatch):
-    monkeypatch.setattr("replayhub.site.discards.MAX_DISCARD_COUNT", 1)
+    monkeypatch.setattr("replayhub.site.outbox.discards.MAX_DISCARD_COUNT", 1)
 
     async def discard_twice(world):
         site, uploads = world.sites[0], [world.create_upload(index) for index in range(2)]

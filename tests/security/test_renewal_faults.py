@@ -6,7 +6,7 @@ from replayhub.catalog.settings import RenewedToken
 from replayhub.deployment.certificates import create_authority
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import LimitExceededError
-from replayhub.hub.access import MAX_UNEXPIRED_TOKEN_COUNT
+from replayhub.hub.sites.credential_requests import MAX_UNEXPIRED_TOKEN_COUNT
 from replayhub.transport.messages.access import RenewToken
 from replayhub.transport.messages.admin import ListSettings
 from replayhub.transport.tokens import hash_token

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from replayhub.catalog.database import Database
 from replayhub.concurrency import cancel_tasks, run_in_thread
 from replayhub.errors import InvalidRequestError, LimitExceededError
-from replayhub.site.cursors import Cursor, CursorStore
+from replayhub.site.agents.cursors import Cursor, CursorStore
 from replayhub.transport.messages.replication import MAX_REPORT_BYTES, GetSiteReport, StoreSiteReport
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_COUNT, AgentStatus, LinkStatus
 from tests.harness import create_arrays, get_sorted_ids, publish_saved, pull_segments, run_cli, wait_until

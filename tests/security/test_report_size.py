@@ -8,7 +8,7 @@ import msgspec
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.names import MAX_NAME_LENGTH
-from replayhub.site.cursors import Cursor
+from replayhub.site.agents.cursors import Cursor
 from replayhub.transport.messages import replication, status
 from tests.harness.scripted_world import run_script
 
@@ -48,7 +48,7 @@ def test_fragmented_cursor_is_named_and_displaces_no_other(monkeypatch):
         site.cursors.by_agent["fragmented"] = Cursor("fragmented", committed=fragmented)
         site.cursors.by_agent["compact"] = Cursor("compact", committed=DotSet(positions))
         limit_bytes = len((await fetch_report(world))[0].committed_cursors["fragmented"])
-        monkeypatch.setattr("replayhub.site.report_contents.MAX_MIRRORED_BYTES", limit_bytes)
+        monkeypatch.setattr("replayhub.site.reports.encoding.MAX_MIRRORED_BYTES", limit_bytes)
         await fetch_report(world)
 
         report = (await fetch_report(world))[0]

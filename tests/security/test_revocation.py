@@ -9,7 +9,7 @@ import pytest
 from replayhub.catalog.settings import Credential, RenewedToken, Settings, SiteAccess
 from replayhub.catalog.vectors import VersionVector
 from replayhub.errors import AuthenticationError, UnreachableError
-from replayhub.hub.authentication import Authenticator
+from replayhub.hub.auth.authentication import Authenticator
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.sync import Sync
 from replayhub.transport.tokens import hash_token

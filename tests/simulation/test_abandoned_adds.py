@@ -118,7 +118,7 @@ def test_sample_omits_an_abandoned_segment_without_a_cached_copy(world):
 
 
 def test_sample_omits_the_abandoned_segments_beyond_the_report_until_they_return(world, monkeypatch):
-    monkeypatch.setattr("replayhub.site.abandoned_adds.MAX_ABANDONED_ADD_COUNT", 1)
+    monkeypatch.setattr("replayhub.site.catalog.orphaned_adds.MAX_ABANDONED_ADD_COUNT", 1)
     uploads = [world.create_upload(index) for index in (1, 2, 3)]
     uploads.append(abandon_segment(world, earlier_uploads=uploads))
     cached_upload, returned_upload = uploads[:2]

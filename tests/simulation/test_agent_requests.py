@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from replayhub.errors import AuthenticationError, LimitExceededError, UnavailableError
-from replayhub.site import pull_scan
+from replayhub.site.delivery import pull_scan
 from replayhub.transport.messages.agent import CountPending, OpenAgent, Pull
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.reader import SampleSegments

@@ -10,8 +10,8 @@ from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import CapConsent, HubMember, Settings, StorageCap
 from replayhub.catalog.view import Totals
 from replayhub.errors import ConflictError
-from replayhub.hub.capacity import compute_excess, compute_limit, compute_prune_limit, create_limit_record
 from replayhub.hub.hub import Hub
+from replayhub.hub.retention.capacity import compute_excess, compute_limit, compute_prune_limit, create_limit_record
 from replayhub.transport.messages.admin import ListSettings, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
 from tests.harness.caps import LARGE_CAP, SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs, save_at_site

@@ -6,7 +6,7 @@ import pytest
 
 from replayhub.catalog.settings import CapConsent, HubMember
 from replayhub.errors import NotFoundError
-from replayhub.hub.prune_quorum import PruneQuorum
+from replayhub.hub.retention.paxos import PrunePaxos
 from tests.harness.caps import SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import run_script
 from tests.simulation.operator import SimulatedOperator
@@ -52,16 +52,16 @@ def test_first_caps_set_a_limit_after_dead_removals_of_uncapped_hubs(hub_options
 
 def test_hubs_of_the_previous_release_and_an_upgraded_majority_prune_the_excess_once(monkeypatch):
     """The first two hubs follow the rule of 91a5c58: one peer's confirmation suffices."""
-    old_names, handle_prepare = {"hub-0", "hub-1"}, PruneQuorum.handle_prepare
+    old_names, handle_prepare = {"hub-0", "hub-1"}, PrunePaxos.handle_prepare
 
     async def refuse_other_release(quorum, principal, request):
         if (quorum._node.name in old_names) != (principal.name in old_names):
             raise NotFoundError("Unknown request.")
         return await handle_prepare(quorum, principal, request)
 
-    can_propose = PruneQuorum.can_propose
-    monkeypatch.setattr(PruneQuorum, "handle_prepare", refuse_other_release)
-    monkeypatch.setattr(PruneQuorum, "can_propose", lambda self: self._node.name in old_names or can_propose(self))
+    can_propose = PrunePaxos.can_propose
+    monkeypatch.setattr(PrunePaxos, "handle_prepare", refuse_other_release)
+    monkeypatch.setattr(PrunePaxos, "can_propose", lambda self: self._node.name in old_names or can_propose(self))
 
     async def run_scenario(world):
         old_hubs = world.hubs[:2]

@@ -6,7 +6,7 @@ import math
 import pytest
 
 from replayhub.errors import ConflictError
-from replayhub.hub import capacity
+from replayhub.hub.retention import capacity
 from replayhub.transport.messages.admin import RemoveHub
 from tests.harness.caps import LARGE_CAP, SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs
 from tests.harness.scripted_world import run_script

@@ -8,7 +8,7 @@ import pytest
 
 from replayhub.catalog.dot_sets import DotSet, PullFilter, export_dot_set
 from replayhub.catalog.records import Prune
-from replayhub.hub.prune_quorum import PruneQuorum
+from replayhub.hub.retention.paxos import PrunePaxos
 from replayhub.transport.messages.replication import StoreSiteReport
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, AgentStatus
 from tests.harness.caps import add_hub, get_limit, save_at_site
@@ -113,7 +113,7 @@ def test_sides_of_a_partition_that_prefer_different_victims_prune_the_excess_onc
 
 
 def test_oracle_rejects_the_double_prune_of_hubs_that_need_only_one_confirmation(monkeypatch):
-    monkeypatch.setattr(PruneQuorum, "_count_required_peers", lambda _quorum: 1)
+    monkeypatch.setattr(PrunePaxos, "_count_required_peers", lambda _quorum: 1)
     with pytest.raises(ViolationError, match="prunes an excess a second time"):
         prune_in_partition(is_confirmed_before=False)
 

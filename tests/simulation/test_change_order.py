@@ -17,7 +17,7 @@ from replayhub.catalog.settings import (
     TaskSchema,
 )
 from replayhub.errors import AuthenticationError, ConflictError, StorageFullError, UnavailableError
-from replayhub.hub.access import AccessRequests
+from replayhub.hub.sites.credential_requests import CredentialRequests
 from replayhub.transport.messages.access import InviteSite, JoinSite, ReplaceOperatorToken, SetSiteAccess
 from replayhub.transport.messages.admin import AddHub, ListSettings
 from replayhub.transport.messages.safety import SetSchema, SetSchemaPolicy
@@ -212,12 +212,12 @@ def test_failed_replacement_that_arrives_before_its_retry_voids_no_later_grant()
     ],
 )
 def test_void_hubs_drain_before_their_removal(monkeypatch, earlier_release_names):
-    announce_start = AccessRequests.announce_start
+    announce_start = CredentialRequests.announce_start
 
     async def announce_start_if_upgraded(access):
         await (asyncio.Event().wait() if access._hub_name in earlier_release_names else announce_start(access))
 
-    monkeypatch.setattr(AccessRequests, "announce_start", announce_start_if_upgraded)
+    monkeypatch.setattr(CredentialRequests, "announce_start", announce_start_if_upgraded)
 
     async def script(world):
         original_hubs = list(world.hubs)

@@ -7,8 +7,8 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from replayhub.errors import UnavailableError
-from replayhub.hub.replica_index import ReplicaState
-from replayhub.hub.scrub import Scrubber
+from replayhub.hub.replicas.index import ReplicaState
+from replayhub.hub.replicas.scrub import Scrubber
 from replayhub.store.small_segments import write_intact
 from replayhub.store.volume import DiskError
 from replayhub.transport.messages.admin import ScrubReplicas
@@ -184,7 +184,7 @@ def test_scrub_reads_the_disk(unwritten_inodes, monkeypatch, max_small_bytes):
         unwritten_inodes.add(world.hubs[0].disk.durable.names[segment_id])
         assert (await world.create_channel(world.hubs[0]).call(ScrubReplicas())).faulty_ids == [segment_id]
 
-    monkeypatch.setattr("replayhub.hub.scrub.MAX_SMALL_SEGMENT_BYTES", max_small_bytes)
+    monkeypatch.setattr("replayhub.hub.replicas.scrub.MAX_SMALL_SEGMENT_BYTES", max_small_bytes)
     monkeypatch.setattr(SimulatedVolume, "quarantine_file", lambda *_: None)  # The oracle sees only the intact pages.
     run_script(run_scenario, hub_count=2)
 

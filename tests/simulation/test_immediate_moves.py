@@ -5,7 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
-from replayhub.hub import moves
+from replayhub.hub.replication import rebalancing
 from replayhub.node.placement import Placement
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.base import Upload
@@ -26,7 +26,7 @@ MAX_DELAY_SECONDS, OBSERVATION_SECONDS = 30, 10
     ],
 )
 def test_move_to_a_home_with_an_endless_upload(monkeypatch, size_bytes, is_disk_full, storage_cap, is_deferred):
-    monkeypatch.setattr(moves, "MIN_MOVE_BYTES_PER_SECOND", size_bytes / MAX_DELAY_SECONDS)
+    monkeypatch.setattr(rebalancing, "MIN_MOVE_BYTES_PER_SECOND", size_bytes / MAX_DELAY_SECONDS)
 
     async def run_scenario(world):
         segment = encode_segment({"rows": np.zeros(size_bytes, np.uint8)}, "liver")

@@ -8,8 +8,8 @@ import pytest
 from blake3 import blake3
 
 from replayhub.catalog.records import Add, Kind
-from replayhub.hub.replica_index import LOST
-from replayhub.site.pull_scan import PullScan
+from replayhub.hub.replicas.index import LOST
+from replayhub.site.delivery.pull_scan import PullScan
 from replayhub.transport.messages.replication import ListUnavailableSegments
 from tests.harness.scripted_world import run_script
 from tests.simulation.test_prefetch import Learner

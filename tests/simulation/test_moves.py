@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from replayhub.concurrency import get_time
-from replayhub.hub import moves, repair
+from replayhub.hub.replication import rebalancing, repair
 from replayhub.node.placement import Placement
 from tests.harness.scripted_world import run_script
 
@@ -19,7 +19,7 @@ def run_with_pending_move(monkeypatch):
     def run_check(check, **parameters):
         async def run_scenario(world):
             upload = world.create_upload(0)
-            monkeypatch.setattr(moves, "MIN_MOVE_BYTES_PER_SECOND", upload.size / MAX_DELAY_SECONDS)
+            monkeypatch.setattr(rebalancing, "MIN_MOVE_BYTES_PER_SECOND", upload.size / MAX_DELAY_SECONDS)
             ranking = Placement.from_settings(world.hubs[0].node.catalog.settings).rank_hubs(upload.id)
             _, home, first_hub = (world.machines[name] for name in ranking)
 

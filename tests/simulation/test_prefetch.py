@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import pytest
 
-from replayhub.site import pull_scan
+from replayhub.site.delivery import pull_scan
 from replayhub.transport.messages.agent import OpenAgent, Pull
 from replayhub.transport.messages.base import Upload
 from tests.harness import create_segment

@@ -7,7 +7,7 @@ import itertools
 import pytest
 
 from replayhub.errors import UnavailableError, UnreachableError
-from replayhub.site import pull_scan
+from replayhub.site.delivery import pull_scan
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.transport.messages.agent import OpenAgent, Pull
 from replayhub.transport.service import Download

@@ -8,7 +8,7 @@ import pytest
 
 from replayhub.catalog.settings import HubMember
 from replayhub.errors import ConflictError, OverloadedError, UnavailableError
-from replayhub.hub.survey import Surveyor
+from replayhub.hub.replication.replica_query import Surveyor
 from replayhub.transport.messages.admin import CancelDrain, CatchUpCatalog, CountCopies, RemoveHub
 from tests.harness.scripted_world import list_segment_ids, run_script
 
@@ -198,8 +198,8 @@ def test_hashing_continues_over_several_requests(monkeypatch):
         hub, _, dead = world.hubs
         dead.crash()
         await asyncio.sleep(10)
-        monkeypatch.setattr("replayhub.hub.removal_checks.SCAN_STEP_SECONDS", 0)
-        monkeypatch.setattr("replayhub.hub.survey.HASH_BATCH_BYTES", 1)
+        monkeypatch.setattr("replayhub.hub.membership.removal_checks.SCAN_STEP_SECONDS", 0)
+        monkeypatch.setattr("replayhub.hub.replication.replica_query.HASH_BATCH_BYTES", 1)
         channel, request = world.create_channel(hub), RemoveHub(dead.name, is_dead=True)
 
         for _ in range(len(dead.disk.durable.names) - 1):

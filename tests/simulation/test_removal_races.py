@@ -76,7 +76,7 @@ def test_search_for_last_copies_resumes_in_the_next_request(monkeypatch):
         world.destroy_machine(dead_hub := world.hubs[2])
         await asyncio.sleep(10)
         channel, catalog, positions = world.create_channel(world.hubs[0]), world.hubs[0].node.catalog, []
-        monkeypatch.setattr("replayhub.hub.removal_checks.SCAN_STEP_SECONDS", 0)
+        monkeypatch.setattr("replayhub.hub.membership.removal_checks.SCAN_STEP_SECONDS", 0)
 
         def list_two_pages(position, _filter):
             positions.append(position)

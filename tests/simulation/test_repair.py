@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 
-from replayhub.hub.replica_index import ReplicaState
+from replayhub.hub.replicas.index import ReplicaState
 from replayhub.store.volume import SHARDS
 from replayhub.transport.messages.replication import ReadSmallReplicas, ReportSettled
 from tests.harness.scripted_world import run_script

@@ -6,7 +6,7 @@ import random
 
 import pytest
 
-from replayhub.hub.repair_plan import HubAvailability, plan_repair
+from replayhub.hub.replication.repair_plan import HubAvailability, plan_repair
 
 
 def list_next_states(hub_names, cut_pairs, holders, is_repair_delay_over):

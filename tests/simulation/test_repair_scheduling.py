@@ -5,7 +5,7 @@ import itertools
 
 import pytest
 
-from replayhub.hub import restoration
+from replayhub.hub.replication import rereplication
 from replayhub.transport.messages.admin import RemoveHub, ScrubReplicas
 from replayhub.transport.messages.replication import VouchForReplicas
 from tests.harness.scripted_world import run_script
@@ -101,7 +101,7 @@ def test_hub_cache_restores_a_segment_whose_holders_were_both_wiped():
 
 
 def test_segments_with_the_fewest_copies_are_acquired_first(monkeypatch):
-    monkeypatch.setattr(restoration, "ACQUISITION_BATCH_SIZE", 1)
+    monkeypatch.setattr(rereplication, "ACQUISITION_BATCH_SIZE", 1)
 
     async def run_scenario(world):
         hub, attempted_ids = world.hubs[0], []

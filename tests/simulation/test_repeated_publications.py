@@ -90,7 +90,7 @@ def test_each_receipt_has_the_status_of_its_own_publication(world, monkeypatch, 
         receipts.append(agent.publish(arrays, "liver"))
         world.advance_time(10)
     with monkeypatch.context() as patch:
-        patch.setattr("replayhub.site.uploader.Uploader._list_hubs", lambda _self: [])
+        patch.setattr("replayhub.site.outbox.uploader.Uploader._list_hubs", lambda _self: [])
         receipts.append(agent.publish(arrays, "liver"))
         if restarts:
             restart_site(world)

@@ -55,7 +55,7 @@ def test_hub_without_a_report_copies_it_without_a_recovery(world):
 
 def discard_without_hubs(world, monkeypatch, absent_hubs):
     """Confirm a discard while the site has no link to `absent_hubs`, and stop the site."""
-    monkeypatch.setattr("replayhub.site.uploader.Uploader._list_hubs", lambda _self: [])
+    monkeypatch.setattr("replayhub.site.outbox.uploader.Uploader._list_hubs", lambda _self: [])
     segment_id = world.open_agent().publish(create_arrays(), "liver").segment_id
     world.advance_time(MIRROR_SECONDS)
     world.network.refused_pairs.update((world.site.name, hub.name) for hub in absent_hubs)

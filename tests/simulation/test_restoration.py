@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from replayhub.hub import restoration
-from replayhub.hub.replicas import ReplicaStore
+from replayhub.hub.replicas.store import ReplicaStore
+from replayhub.hub.replication import rereplication
 from tests.harness.scripted_world import run_script
 
 
@@ -32,6 +32,6 @@ def test_restoration_completes_with_fewer_transfers_during_an_upload(monkeypatch
         lost_hub.crash()
         await world.wait_until(lambda: all(set(survivors) <= set(world.list_holders(item)) for item in segment_ids))
 
-    monkeypatch.setattr(restoration, "MAX_SMALL_SEGMENT_BYTES", 0)
+    monkeypatch.setattr(rereplication, "MAX_SMALL_SEGMENT_BYTES", 0)
     run_script(lose_hub, repair_delay_seconds=1)
     assert max(concurrencies) == expected_concurrency

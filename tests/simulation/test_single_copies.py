@@ -7,8 +7,8 @@ import pytest
 
 from replayhub.client import diagnosis, health
 from replayhub.errors import StorageFullError
-from replayhub.hub.replica_index import ReplicaState
-from replayhub.hub.scrub import Scrubber
+from replayhub.hub.replicas.index import ReplicaState
+from replayhub.hub.replicas.scrub import Scrubber
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.transport.messages.admin import RemoveHub, ScrubReplicas
 from replayhub.transport.messages.recovery import DiskState, SwapDiskState

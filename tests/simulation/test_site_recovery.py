@@ -3,7 +3,7 @@
 import asyncio
 
 from replayhub.catalog.settings import HubMember
-from replayhub.hub.removal_syncs import list_synced_removals
+from replayhub.hub.catalog.removal_syncs import list_synced_removals
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 

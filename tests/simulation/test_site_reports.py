@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
-from replayhub.hub.site_reports import SiteReports
+from replayhub.hub.sites.reports import SiteReports
 from tests.harness.scripted_world import run_script
 
 

@@ -18,8 +18,8 @@ from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.segment.encoding import encode_segment
-from replayhub.site.mirror import CatalogMirror
-from replayhub.site.prefetch import Job, Prefetcher
+from replayhub.site.catalog.mirror import CatalogMirror
+from replayhub.site.delivery.prefetch import Job, Prefetcher
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
 from replayhub.transport.messages.base import Upload

@@ -5,8 +5,8 @@ import asyncio
 from msgspec.structs import replace
 
 from replayhub.errors import UnavailableError
-from replayhub.hub.survey import Surveyor
-from replayhub.hub.upload_completion import MIN_ATTEMPT_COUNT
+from replayhub.hub.replication.replica_query import Surveyor
+from replayhub.hub.replication.upload_completion import MIN_ATTEMPT_COUNT
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 

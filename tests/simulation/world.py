@@ -16,8 +16,8 @@ from unittest.mock import patch
 
 from replayhub.catalog.settings import Credential, HubMember
 from replayhub.errors import NotFoundError, UnavailableError
-from replayhub.hub import repair
 from replayhub.hub.hub import Hub, HubOptions
+from replayhub.hub.replication import repair
 from replayhub.site.site import Site, SiteOptions
 from replayhub.transport.tokens import hash_token
 from tests.simulation.agent import AGENT_TOKEN, SimulatedAgent

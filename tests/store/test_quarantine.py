@@ -7,8 +7,8 @@ from unittest import mock
 import pytest
 
 from replayhub.errors import NotFoundError
+from replayhub.migrations.quarantine import restore_quarantined_files
 from replayhub.store.disk import DiskVolume
-from replayhub.store.quarantine import restore_quarantined_files
 from replayhub.transport.messages.agent import Flush
 from tests.harness import create_segment, upload_segment, wait_until
 

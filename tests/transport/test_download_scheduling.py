@@ -10,8 +10,8 @@ import pytest
 
 from replayhub.concurrency import get_time, repeat_forever
 from replayhub.errors import OverloadedError, UnreachableError
-from replayhub.hub.cache_fill import CacheFiller
-from replayhub.hub.download_rate import DownloadRateController
+from replayhub.hub.transfer.cache_fill import CacheFiller
+from replayhub.hub.transfer.congestion_control import DownloadRateController
 from replayhub.store.chunks import READ_CHUNK_BYTES
 from replayhub.transport.chunk_scheduler import (
     CONGESTED_DOWNLOAD_COUNT,

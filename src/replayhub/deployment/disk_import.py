@@ -16,9 +16,9 @@ from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, catch_up_catalog
 from replayhub.concurrency import run_in_thread
 from replayhub.deployment.abandoned_settings import find_abandoned_commands
-from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError, InvalidRequestError, SegmentPrunedError, UnavailableError
+from replayhub.migrations.catalog_format import migrate_catalog
 from replayhub.names import REPAIR_AGENT, is_segment_id
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.volume import QUARANTINE, SHARDS

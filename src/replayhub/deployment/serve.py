@@ -28,27 +28,27 @@ from replayhub.catalog.settings import HubMember, Settings
 from replayhub.concurrency import repeat_forever, run_in_thread
 from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
 from replayhub.deployment import renewal
-from replayhub.deployment.catalog_migration import migrate_catalog
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, NodeIdentity, SiteConfig
 from replayhub.deployment.damaged_database import DamagedDatabase
 from replayhub.deployment.hub_client import HubDialer, create_hub_client
 from replayhub.deployment.hub_signer import IssuerSigner
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.deployment.malloc import configure_malloc
-from replayhub.deployment.owner_inference import OwnerInference
 from replayhub.deployment.ownership import Ownership
 from replayhub.errors import ConfigurationError, InvalidRequestError, ReplayHubError, StorageFullError
 from replayhub.hub.hub import Hub, HubOptions
+from replayhub.migrations.catalog_format import migrate_catalog
+from replayhub.migrations.owner_inference import OwnerInference
+from replayhub.migrations.quarantine import restore_quarantined_files
 from replayhub.monitoring.loop_lag import measure_loop_lag
 from replayhub.monitoring.metrics import NodeMetrics
 from replayhub.names import parse_address
 from replayhub.node.environment import Environment
-from replayhub.site.outbox import read_unsaved_sizes
+from replayhub.site.outbox.queue import read_unsaved_sizes
 from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
-from replayhub.store.quarantine import restore_quarantined_files
 from replayhub.store.volume import DiskError
 from replayhub.transport.application import Application
 from replayhub.transport.server import Endpoint
@@ -231,7 +231,7 @@ class _NodeProcess:
     async def _verify_owner(
         self, node: Hub | Site, metrics: NodeMetrics, endpoint: Endpoint, stop_requested: asyncio.Event
     ) -> None:
-        inference = OwnerInference(node, self._directory.load_identity(), self._ownership)
+        inference = OwnerInference(node, self._directory.load_identity().settings, self._ownership.refuse_data)
         await inference.verify_owner(lambda service: endpoint.serve(Application(service, metrics), 1), stop_requested)
         self._ownership.check_unowned_segments(node)
 

@@ -12,45 +12,47 @@ from replayhub.catalog.settings import Role, Setting
 from replayhub.catalog.vectors import count_missing
 from replayhub.concurrency import repeat_forever
 from replayhub.errors import UnavailableError
-from replayhub.hub import audit_log, membership, retention
-from replayhub.hub.access import AccessRequests
-from replayhub.hub.authentication import Authenticator
-from replayhub.hub.author import RecordAuthor
-from replayhub.hub.authorization import act_for_principal
-from replayhub.hub.cache_fill import CacheFiller
-from replayhub.hub.catalog_requests import CatalogRequests
-from replayhub.hub.census import Census
-from replayhub.hub.disk_gossip import DiskGossip
-from replayhub.hub.disk_states import ProgressFilter
-from replayhub.hub.download_rate import DownloadRateController
-from replayhub.hub.eviction import EVICTION_CONCURRENCY, Evictor
-from replayhub.hub.moves import MOVE_CONCURRENCY, MoveQueue
-from replayhub.hub.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
-from replayhub.hub.pass_monitor import PassMonitor
-from replayhub.hub.readiness import Readiness
-from replayhub.hub.recall_requests import RecallRequests
-from replayhub.hub.record_ties import TieBreaker
-from replayhub.hub.removal_syncs import RemovalSyncs
-from replayhub.hub.repair import Repairer
-from replayhub.hub.replica_index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
-from replayhub.hub.replicas import DISK_STALL_SECONDS, ReplicaStore
-from replayhub.hub.report_copies import ReportCopier
-from replayhub.hub.restoration import Restorer
-from replayhub.hub.schema_requests import SchemaRequests
-from replayhub.hub.scrub import LISTING_RETRY_SECONDS, Scrubber
-from replayhub.hub.site_reports import SiteReports
-from replayhub.hub.survey import Surveyor
-from replayhub.hub.sync import HubSync
-from replayhub.hub.topology import Topology
-from replayhub.hub.unavailable_lists import UnavailableLists
-from replayhub.hub.upload import UploadReceiver
-from replayhub.hub.upload_completion import UploadCompleter
+from replayhub.hub.auth.authentication import Authenticator
+from replayhub.hub.auth.authorization import act_for_principal
+from replayhub.hub.catalog import audit_log
+from replayhub.hub.catalog.anti_entropy import AntiEntropy
+from replayhub.hub.catalog.catalog_requests import CatalogRequests
+from replayhub.hub.catalog.conflict_resolution import ConflictResolver
+from replayhub.hub.catalog.record_writer import RecordWriter
+from replayhub.hub.catalog.removal_syncs import RemovalSyncs
+from replayhub.hub.catalog.schema_requests import SchemaRequests
+from replayhub.hub.membership import changes
+from replayhub.hub.membership.recall_requests import RecallRequests
+from replayhub.hub.recovery.disk_gossip import DiskGossip
+from replayhub.hub.recovery.disk_states import ProgressFilter
+from replayhub.hub.recovery.readiness import Readiness
+from replayhub.hub.replicas.index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
+from replayhub.hub.replicas.scrub import LISTING_RETRY_SECONDS, Scrubber
+from replayhub.hub.replicas.store import DISK_STALL_SECONDS, ReplicaStore
+from replayhub.hub.replication.eviction import EVICTION_CONCURRENCY, Evictor
+from replayhub.hub.replication.missing_replica_scan import Census
+from replayhub.hub.replication.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
+from replayhub.hub.replication.rebalancing import MOVE_CONCURRENCY, MoveQueue
+from replayhub.hub.replication.repair import Repairer
+from replayhub.hub.replication.replica_query import Surveyor
+from replayhub.hub.replication.rereplication import Rereplicator
+from replayhub.hub.replication.topology import Topology
+from replayhub.hub.replication.unavailable_lists import UnavailableLists
+from replayhub.hub.replication.upload import UploadReceiver
+from replayhub.hub.replication.upload_completion import UploadCompleter
+from replayhub.hub.retention import enforcer
+from replayhub.hub.sites.credential_requests import CredentialRequests
+from replayhub.hub.sites.report_replication import ReportReplicator
+from replayhub.hub.sites.reports import SiteReports
+from replayhub.hub.task_monitor import TaskMonitor
+from replayhub.hub.transfer.cache_fill import CacheFiller
+from replayhub.hub.transfer.congestion_control import DownloadRateController
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
+from replayhub.node.pass_through import open_file_or_pass_through
 from replayhub.node.placement import Placement
-from replayhub.node.relay import open_file_or_relay
 from replayhub.node.schemas import enforce_schema
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
@@ -89,10 +91,10 @@ class Hub(Node):
         self.authenticator = Authenticator(
             self.catalog.settings, environment.get_wall_time, accept_expired_tokens=options.accept_expired_tokens
         )
-        self.author = RecordAuthor(environment, self.catalog, self.clock, self._check_writable)
-        tie_breaker = TieBreaker(self.catalog.settings, self.author, self.durable_files, self.links)
+        self.author = RecordWriter(environment, self.catalog, self.clock, self._check_writable)
+        tie_breaker = ConflictResolver(self.catalog.settings, self.author, self.durable_files, self.links)
         self.auditor.break_tie = tie_breaker.prepare_replacement
-        self.sync = HubSync(self, self.get_hub_state)
+        self.sync = AntiEntropy(self, self.get_hub_state)
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.replicas)
@@ -103,22 +105,22 @@ class Hub(Node):
         self.upload_completer = UploadCompleter(self.catalog, self.replicas, self.surveyor, self.author)
         self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.evictor, self.upload_completer)
         self.offloader = Offloader(self, self.replicas, self.surveyor, self.uploads)
-        self.restorer = Restorer(self, self.replicas, self.surveyor, self.moves)
+        self.restorer = Rereplicator(self, self.replicas, self.surveyor, self.moves)
         self.scrubber = Scrubber(
             environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
         )
         self.census = Census(self, self.replicas.index, self.surveyor, topology, self.scrubber.adopt_all_files)
-        self.pass_monitor = PassMonitor()
+        self.task_monitor = TaskMonitor()
         self.reports = SiteReports(self, self.author)
-        self.report_copier = ReportCopier(self, self.reports)
+        self.report_copier = ReportReplicator(self, self.reports)
         self.readiness = Readiness(self, self.scrubber.adopt_all_files, self.report_copier.restore_reports)
         self.disk_gossip = DiskGossip(self, self.sync.check_peer_access)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
-        self.retention = retention.Retention(
+        self.retention = enforcer.Retention(
             self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
         )
-        self.membership = membership.Membership(self, self.author, self.replicas, self.sync, self.surveyor)
+        self.membership = changes.Membership(self, self.author, self.replicas, self.sync, self.surveyor)
         create_pool = functools.partial(AdmissionPool, generator=environment.random)
         self.upload_pool = create_pool("uploads", slot_count=48, client_slot_count=16)
         self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)
@@ -131,7 +133,7 @@ class Hub(Node):
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
         schemas = SchemaRequests(self.author)
-        credentials = self.access = AccessRequests(self, self.author)
+        credentials = self.access = CredentialRequests(self, self.author)
         catalog = CatalogRequests(self, self.author, self.sync)
         recalls = RecallRequests(self, self.author, self.replicas.index, self.reports)
         return {
@@ -189,7 +191,7 @@ class Hub(Node):
 
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
         progress = ProgressFilter(lambda: (self.sync.get_stored_heads(), self.replicas.index.get_stored_bytes()))
-        repeat_step = self.pass_monitor.repeat_step
+        repeat_step = self.task_monitor.repeat_step
         return [
             self.links.run_for_each(self.sync.maintain_link),
             self.links.run_for_each(self.removal_syncs.track_peer),
@@ -213,11 +215,11 @@ class Hub(Node):
             *(repeat_forever(self.evictor.evict_next_batch) for _ in range(EVICTION_CONCURRENCY)),
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
             repeat_forever(
-                lambda: self.membership.advance_departures(self.report_copier), membership.DRAIN_CHECK_INTERVAL_SECONDS
+                lambda: self.membership.advance_departures(self.report_copier), changes.DRAIN_CHECK_INTERVAL_SECONDS
             ),
             repeat_forever(self.cache_filler.trim_cache),
             repeat_forever(self.offloader.offload_next_batch, OFFLOAD_INTERVAL_SECONDS),
-            repeat_forever(self.retention.enforce_cap, retention.CHECK_INTERVAL_SECONDS),
+            repeat_forever(self.retention.enforce_cap, enforcer.CHECK_INTERVAL_SECONDS),
         ]
 
     def authenticate(self, token: str) -> Principal:
@@ -316,7 +318,9 @@ class Hub(Node):
             )
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
-        opening = open_file_or_relay(self, segment_id, may_fetch=not is_peer, may_relay=principal.role == "site")
+        opening = open_file_or_pass_through(
+            self, segment_id, may_fetch=not is_peer, may_pass_through=principal.role == "site"
+        )
         async with pool.admit(principal.name), self.verify_on_disk_error(segment_id):
             if not is_peer:
                 await self.cache_filler.start_fill(principal.name, segment_id)
@@ -377,7 +381,7 @@ class Hub(Node):
         )
 
     def _list_storage_faults(self) -> list[str]:
-        faults = self.pass_monitor.list_faults()
+        faults = self.task_monitor.list_faults()
         faults += self.durable_files.list_faults("data/segments") + self.cache.files.list_faults("data/cache")
         if errors := self.scrubber.listing_errors:
             faults.append(f"It cannot list {', '.join(sorted(errors))} in data/segments. {errors[min(errors)]}")

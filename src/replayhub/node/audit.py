@@ -81,7 +81,7 @@ class CatalogAuditor:
         self._catalog = catalog
         self._links = links
         self._generator = generator
-        # A hub's `TieBreaker.prepare_replacement`. A site waits until the hubs have a majority.
+        # A hub's `ConflictResolver.prepare_replacement`. A site waits until the hubs have a majority.
         self.break_tie: Callable[[int, bytes, bytes], Awaitable[bool]] | None = None
 
     async def run_pass(self) -> None:

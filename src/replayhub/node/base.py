@@ -179,11 +179,11 @@ class Node(abc.ABC):
 
     @contextlib.asynccontextmanager
     async def open_segment_file(
-        self, segment_id: str, *, may_fetch: bool, may_relay: bool = False
+        self, segment_id: str, *, may_fetch: bool, may_pass_through: bool = False
     ) -> AsyncIterator[SegmentSource]:
         """Open the durable or the cached file of a segment. With `may_fetch`, download it first if there is none.
 
-        With `may_relay` too, read it during that download. R7: the reader must verify the hash itself.
+        With `may_pass_through` too, read it during that download. R7: the reader must verify the hash itself.
         """
         self.catalog.check_not_pruned(segment_id)
         try:
@@ -194,7 +194,7 @@ class Node(abc.ABC):
             file = None
         if file is None:
             with self.cache.pin(segment_id):
-                if may_relay and (incoming := await self.fetcher.join_download(segment_id)):
+                if may_pass_through and (incoming := await self.fetcher.join_download(segment_id)):
                     self.catalog.check_not_pruned(segment_id)
                     with incoming.open_follower() as follow_chunks:
                         yield SegmentSource(incoming.size, follow_chunks)

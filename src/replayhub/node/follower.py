@@ -30,7 +30,7 @@ EXCHANGES_PER_ROUND_TRIP_SAMPLE = 32
 
 
 class PeerChecks(Protocol):
-    """What a hub adds to each exchange. See `hub/peer_trust.py`."""
+    """What a hub adds to each exchange. See `hub/catalog/peer_authentication.py`."""
 
     def sign_session(self, link: HubLink) -> HubSignature | None: ...
 

@@ -16,27 +16,29 @@ from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
-from replayhub.site import discards, outbox_monitor, prefetch, reporter
-from replayhub.site.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
-from replayhub.site.agent_tokens import AgentTokens
-from replayhub.site.cursor_merge import CursorMerger
-from replayhub.site.cursors import Cursor, CursorStore
-from replayhub.site.delivery import Deliverer
-from replayhub.site.egress import Egress
-from replayhub.site.imported_adds import ImportedAdds
-from replayhub.site.lost_segments import LostSegments
-from replayhub.site.mirror import CatalogMirror
-from replayhub.site.needs import AgentNeeds
-from replayhub.site.outbox import Outbox
-from replayhub.site.outbox_listing import OutboxListing
-from replayhub.site.prune_feed import list_prunes
-from replayhub.site.reader_requests import ReaderRequests
-from replayhub.site.recovery import SiteRecovery, is_registered
-from replayhub.site.reupload import Reuploader
-from replayhub.site.segment_reads import SegmentReads
-from replayhub.site.sessions import Sessions
-from replayhub.site.unchecked_publications import UncheckedPublications
-from replayhub.site.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
+from replayhub.site.agents.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
+from replayhub.site.agents.agent_tokens import AgentTokens
+from replayhub.site.agents.cursors import Cursor, CursorStore
+from replayhub.site.agents.sessions import Sessions
+from replayhub.site.catalog.imported_adds import ImportedAdds
+from replayhub.site.catalog.lost_segments import LostSegments
+from replayhub.site.catalog.mirror import CatalogMirror
+from replayhub.site.delivery import prefetch
+from replayhub.site.delivery.demand import AgentDemand
+from replayhub.site.delivery.prune_feed import list_prunes
+from replayhub.site.delivery.pull_requests import Deliverer
+from replayhub.site.delivery.reader_requests import ReaderRequests
+from replayhub.site.delivery.reupload import Reuploader
+from replayhub.site.delivery.segment_reads import SegmentReads
+from replayhub.site.outbox import discards, monitor
+from replayhub.site.outbox.listing import OutboxListing
+from replayhub.site.outbox.queue import Outbox
+from replayhub.site.outbox.unchecked_publications import UncheckedPublications
+from replayhub.site.outbox.upload_policy import Egress
+from replayhub.site.outbox.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
+from replayhub.site.recovery.cursor_merge import CursorMerger
+from replayhub.site.recovery.procedure import SiteRecovery, is_registered
+from replayhub.site.reports import reporter
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, reader, safety, status
@@ -74,11 +76,11 @@ class Site(Node):
         self.agent_tokens = AgentTokens(self, options.agent_token_hash)
         self.egress = Egress(self, self.outbox)
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
-        self.outbox_monitor = outbox_monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
+        self.outbox_monitor = monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
         repeats = self.outbox.repeats
         self.sessions = Sessions(self, self.cursors, repeats, self.mirror, options.network_id)
-        self._needs = needs = AgentNeeds(self.name, self.catalog, self.cursors.by_agent, self.outbox.find_published)
+        self._needs = needs = AgentDemand(self.name, self.catalog, self.cursors.by_agent, self.outbox.find_published)
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
@@ -165,10 +167,10 @@ class Site(Node):
             repeat_forever(self.outbox.delete_pruned),
             repeat_forever(self.unchecked_publications.delete_checked),
             repeat_forever(self.discarder.reconcile_outbox, discards.CHECK_INTERVAL_SECONDS),
-            repeat_forever(self.outbox_monitor.check_files, outbox_monitor.FILE_CHECK_INTERVAL_SECONDS),
+            repeat_forever(self.outbox_monitor.check_files, monitor.FILE_CHECK_INTERVAL_SECONDS),
             repeat_forever(
                 lambda: self.outbox_monitor.report_changes(self.reporter.sync_reports),
-                outbox_monitor.REPORT_INTERVAL_SECONDS,
+                monitor.REPORT_INTERVAL_SECONDS,
             ),
             self.egress.release_held_entries(),
             repeat_forever(self.prefetcher.queue_new_segments),

@@ -1,0 +1,1 @@
+"""The hub's catalog: it writes records, syncs them with peers and answers requests about them."""

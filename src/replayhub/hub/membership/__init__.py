@@ -1,0 +1,1 @@
+"""Adding and removing hubs (R13)."""

@@ -1,0 +1,1 @@
+"""A hub's start, and its recovery from an empty, old or damaged disk (R11, R12)."""

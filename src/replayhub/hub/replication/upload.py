@@ -1,0 +1,113 @@
+"""The two-hub upload (P1, R4)."""
+
+import contextlib
+import math
+from collections.abc import AsyncIterable, AsyncIterator
+
+import msgspec
+
+from replayhub.concurrency import gather_all, get_time
+from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.hub.catalog.record_writer import RecordWriter
+from replayhub.hub.replicas.store import ReplicaStore
+from replayhub.hub.replication.rebalancing import MoveQueue
+from replayhub.names import REPAIR_AGENT
+from replayhub.node.base import Node
+from replayhub.node.hedging import upload_hedged
+from replayhub.node.links import HubLink
+from replayhub.node.progress import ThroughputMonitor
+from replayhub.store.chunks import UPLOAD_CHUNK_BYTES
+from replayhub.store.incoming import IncomingSegment
+from replayhub.store.volume import Chunk
+from replayhub.transport.messages.base import Upload, UploadResult
+
+REFUSAL_LIFETIME_SECONDS = 60.0
+MIN_RETRY_INTERVAL_SECONDS = 2.0  # One attempt can reach a hub twice: from the site, and as a second copy.
+MAX_REFUSAL_COUNT = 1024
+
+
+class UploadReceiver:
+    def __init__(self, node: Node, replicas: ReplicaStore, author: RecordWriter, moves: MoveQueue) -> None:
+        self._node = node
+        self._replicas = replicas
+        self._author = author
+        self._moves = moves
+        self._refusal: tuple[Upload, float] | None = None
+        self._first_refusal_times: dict[str, float] = {}  # By segment ID, oldest first.
+        self._throughput = ThroughputMonitor(prior=node.throughput)  # Cache fills use the other direction of the link.
+
+    def get_refused_upload(self) -> Upload | None:
+        """Return the latest upload that this hub refused for its cap, if that was recent and it is still unsaved."""
+        if self._refusal is None or get_time() - self._refusal[1] > REFUSAL_LIFETIME_SECONDS:
+            return None
+        known = self._node.catalog.look_up([self._refusal[0].id])
+        return None if known.adds or known.prunes else self._refusal[0]
+
+    def _is_overrun(self, upload: Upload) -> bool:
+        """Only a retry may exceed the cap, because its sender has found no two hubs with space."""
+        first_refusal_time = self._first_refusal_times.get(upload.id, math.inf)
+        is_retry = get_time() - first_refusal_time >= MIN_RETRY_INTERVAL_SECONDS
+        return is_retry and self._replicas.can_store_only_above_cap(upload)
+
+    def _record_refusal(self, upload: Upload) -> None:
+        """Record `upload` if it exceeds the space under the cap, but not the whole cap."""
+        spare_bytes = self._replicas.get_bytes_under_cap()
+        if spare_bytes is not None and 0 < upload.size - spare_bytes <= self._replicas.index.get_stored_bytes():
+            self._refusal = upload, get_time()
+            self._first_refusal_times.setdefault(upload.id, get_time())
+            if len(self._first_refusal_times) > MAX_REFUSAL_COUNT:
+                del self._first_refusal_times[next(iter(self._first_refusal_times))]
+
+    async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
+        """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
+        if upload.agent == REPAIR_AGENT:
+            upload = self._attribute_repair(upload)
+        publication = upload
+        if upload.save_time is not None:
+            # R5: a holder would list an interrupted import with the present time. It lists no replica without a site.
+            upload = Upload(upload.id, upload.size)
+        is_overrun = self._is_overrun(upload)
+        async with self._create_incoming(upload, is_overrun=is_overrun) as incoming:
+            if not self._list_peers(upload):
+                raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
+            write = incoming.receive(chunks) if is_overrun else self._replicas.store_replica(incoming, upload, chunks)
+            await gather_all(write, self._forward_segment(incoming, upload))
+            if is_overrun:  # Only now, because no prune would remove a single, unlisted copy above the cap.
+                await self._replicas.publish_replica(incoming, upload)
+        # R4: both hubs have verified the hash and synced the file, its name and its row.
+        await self._author.publish_add(publication, incoming.get_header())
+        # P1: the add is now durable on two hubs too, so the loss of any one hub loses neither bytes nor listing.
+        return UploadResult("saved")
+
+    def _attribute_repair(self, upload: Upload) -> Upload:
+        """The site that sends a cached copy need not be its publisher, so only an existing add can attribute it."""
+        if (add := self._node.catalog.get_add(upload.id)) is None:
+            raise UnavailableError(f"Hub {self._node.name} does not list segment {upload.id}, so it cannot repair it.")
+        return msgspec.structs.replace(upload, site=add.site, agent=add.agent)
+
+    async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
+        async with self._create_incoming(upload, is_overrun=self._is_overrun(upload)) as incoming:
+            await self._replicas.store_replica(incoming, upload, chunks)
+        # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
+        return UploadResult("stored")
+
+    @contextlib.asynccontextmanager
+    async def _create_incoming(self, upload: Upload, *, is_overrun: bool) -> AsyncIterator[IncomingSegment]:
+        async with contextlib.AsyncExitStack() as stack:
+            try:
+                reservation = self._replicas.create_incoming(upload, is_overrun=is_overrun)
+                incoming = await stack.enter_async_context(reservation)
+            except StorageFullError:
+                self._record_refusal(upload)
+                raise
+            with self._moves.prioritize_upload():
+                yield incoming
+
+    async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
+        second_copy = msgspec.structs.replace(upload, is_replica=True)
+        with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
+            await upload_hedged(second_copy, follow_chunks, lambda: self._list_peers(upload), self._throughput)
+
+    def _list_peers(self, upload: Upload) -> list[HubLink]:
+        links = [link for link in self._node.list_sources(upload.id) if link.is_accepting]
+        return sorted(links, key=lambda link: link.name == upload.slow_hub)

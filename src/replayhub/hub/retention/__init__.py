@@ -1,0 +1,1 @@
+"""Storage caps: the network's limit, and the prunes that enforce it (R10)."""

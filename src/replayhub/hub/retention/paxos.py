@@ -1,0 +1,147 @@
+"""A majority of the hubs agrees on the next victims of the storage caps, so that an excess is pruned once (R10).
+
+The list of victims is one Paxos register. A cap prune is always a prefix of a list that a majority has stored, and the
+list is replaced only once it is pruned. A hub that repeats a prune of which it has not heard thus selects the same IDs.
+"""
+
+import contextlib
+from collections.abc import Callable, Sequence
+
+from replayhub.catalog.database import Transaction
+from replayhub.catalog.settings import StorageCap
+from replayhub.concurrency import Signal, get_time
+from replayhub.errors import ReplayHubError, UnavailableError
+from replayhub.hub.retention.capacity import get_current_caps
+from replayhub.hub.retention.vote_forwarding import RELAY_PROBE_INTERVAL_SECONDS, Answer, collect_answers, relay_request
+from replayhub.node.base import Node
+from replayhub.node.links import HubLink
+from replayhub.transport.messages.base import Request
+from replayhub.transport.messages.retention import Ballot, CapPruneVote, PrepareCapPrune
+from replayhub.transport.service import Principal
+
+_VOTE_KEY = "cap_prune_vote"
+_VOTING_HUBS_KEY = "cap_prune_voting_hubs"
+PROBE_INTERVAL_SECONDS = 5.0
+
+
+class PrunePaxos:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._highest_round = 0
+        self._voting_names = node.database.get_value(_VOTING_HUBS_KEY, set[str]) or set()
+        self._next_probe_times: dict[str, float] = {}
+        self._indirect_names: set[str] = set()  # The voters that answered the latest probe through other hubs.
+        self._next_relay_time = 0.0
+
+    def start_release_probes(self) -> None:
+        """Find out which peers run a release that votes. Earlier ones do not answer `PrepareCapPrune`."""
+        for link in self.list_ready_peers():
+            is_due = get_time() >= self._next_probe_times.get(link.name, 0.0)
+            if is_due and self._may_prune_without_majority(link):
+                self._next_probe_times[link.name] = get_time() + PROBE_INTERVAL_SECONDS
+                self._node.start_task(self._probe_voters([link], []))
+
+    async def probe_indirect_voters(self) -> None:
+        """If the hubs that this one dials do not suffice for a proposal, find out which other voters they reach."""
+        links, caps = self.list_ready_peers(), get_current_caps(self._node.catalog.settings)
+        if len(links) >= self._count_required_peers() and self.can_propose():
+            self._indirect_names = set()
+        elif get_time() >= self._next_relay_time:
+            self._next_relay_time = get_time() + RELAY_PROBE_INTERVAL_SECONDS
+            names = [link.name for link in self._node.links if caps[link.name] != 0]
+            self._indirect_names = await self._probe_voters(links, names) - {link.name for link in links}
+
+    async def _probe_voters(self, links: Sequence[HubLink], relay_names: Sequence[str]) -> set[str]:
+        names = set(await collect_answers(links, PrepareCapPrune((0, 0)), relay_names))  # It supersedes no ballot.
+        if not names <= self._voting_names:
+            self._voting_names |= names
+            with contextlib.suppress(ReplayHubError):  # The next process repeats the probe.
+                await self._node.database.set_value(_VOTING_HUBS_KEY, sorted(self._voting_names))
+        return names
+
+    def _list_voter_names(self) -> set[str]:
+        """Return the other voters that answer, directly or through other hubs."""
+        caps = get_current_caps(self._node.catalog.settings)
+        return {link.name for link in self.list_ready_peers()} | {
+            name for name in self._indirect_names if caps[name] != 0
+        }
+
+    def _may_prune_without_majority(self, link: HubLink) -> bool:
+        cap = self._node.catalog.settings.get(StorageCap, link.name)
+        has_started = cap is None or cap.cap_bytes != 0
+        return has_started and link.name not in self._voting_names
+
+    def list_ready_peers(self) -> list[HubLink]:
+        """Return the other voters that answer. The voters are the active hubs, except those that have yet to start."""
+        caps, links = get_current_caps(self._node.catalog.settings), self._node.links.list_reachable()
+        return [link for link in links if caps[link.name] != 0 and link.state and link.state.is_ready]
+
+    def can_propose(self) -> bool:
+        # R10: two hubs of an earlier release confirm each other's prunes, and would select other victims.
+        if sum(map(self._may_prune_without_majority, self._node.links)) > 1:
+            return False
+        is_voter = get_current_caps(self._node.catalog.settings)[self._node.name] != 0
+        return is_voter and self._may_vote() and len(self._list_voter_names()) >= self._count_required_peers()
+
+    def _may_vote(self) -> bool:
+        """R11: a rolled-back hub may have forgotten a vote, which the other hubs of that majority can reveal.
+
+        One voter may be silent, or a dead hub would stop the prunes and thus saving. A majority of four or more
+        voters has two other hubs, so one of them has answered.
+        """
+        caps = get_current_caps(self._node.catalog.settings)
+        return sum(caps[name] != 0 for name in self._node.rollback_check.list_unanswered_hubs()) <= 1
+
+    def _count_required_peers(self) -> int:
+        return max(1, sum(cap != 0 for cap in get_current_caps(self._node.catalog.settings).values()) // 2)
+
+    async def handle_prepare(self, _principal: Principal, request: PrepareCapPrune) -> CapPruneVote:
+        self._node.check_ready()  # R12: by the end of a recovery, it has the prunes of any vote that it has forgotten.
+        return await relay_request(self._node, request, await self.store_vote(request.ballot))
+
+    async def store_vote(self, ballot: Ballot, victim_ids: list[str] | None = None) -> CapPruneVote:
+        """Promise `ballot` and accept any `victim_ids`, unless a higher ballot is promised. Return the durable vote."""
+        if ballot != (0, 0) and not self._may_vote():  # (0, 0) is the probe of `_probe_voters`.
+            raise UnavailableError(f"{self._node.name} cannot vote before its rollback check has more answers.")
+
+        def update_vote(transaction: Transaction) -> CapPruneVote:
+            vote = transaction.get_value(_VOTE_KEY, CapPruneVote) or CapPruneVote()
+            if ballot >= vote.promised_ballot:
+                vote.promised_ballot = ballot
+                if victim_ids is not None:
+                    vote.accepted_ballot, vote.accepted_ids = ballot, victim_ids
+                transaction.set_value(_VOTE_KEY, vote)
+            return vote
+
+        return await self._node.database.write(update_vote)
+
+    async def prepare_ballot(self) -> tuple[Ballot, list[str]] | None:
+        """Return a ballot that a majority has promised, and the latest victims that any of those hubs has accepted."""
+        stored = self._node.database.get_value(_VOTE_KEY, CapPruneVote) or CapPruneVote()
+        ballot = max(self._highest_round, stored.promised_ballot[0]) + 1, self._node.environment.create_nonce()
+
+        def is_promised(vote: CapPruneVote) -> bool:
+            self._highest_round = max(self._highest_round, vote.promised_ballot[0])
+            return vote.promised_ballot == ballot
+
+        votes = await self.collect_majority(PrepareCapPrune(ballot), is_promised)
+        if not votes or not is_promised(own_vote := await self.store_vote(ballot)):
+            return None
+        return ballot, max([own_vote, *votes], key=lambda vote: vote.accepted_ballot).accepted_ids
+
+    async def collect_majority(self, request: Request[Answer], is_approval: Callable[[Answer], bool]) -> list[Answer]:
+        """Return the first approvals that form a majority with this hub, or none. A slow minority delays nothing."""
+        approvals: dict[str, Answer] = {}  # R10: by name, because several hubs may relay one voter's answer.
+        pending, required_count, answered = self.list_ready_peers(), self._count_required_peers(), Signal()
+        relay_names = self._list_voter_names() - {link.name for link in pending}
+
+        async def call_peer(link: HubLink) -> None:
+            answers = await collect_answers([link], request, relay_names)
+            approvals.update({name: answer for name, answer in answers.items() if is_approval(answer)})
+            pending.remove(link)
+            answered.notify()
+
+        for link in list(pending):
+            self._node.start_task(call_peer(link))
+        await answered.wait_until(lambda: len(approvals) >= required_count or not pending)
+        return list(approvals.values()) if len(approvals) >= required_count else []

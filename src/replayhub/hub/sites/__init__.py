@@ -1,0 +1,1 @@
+"""What a hub stores for sites: credentials, reports and committed cursors."""

@@ -1,0 +1,1 @@
+"""What a site stores for each agent: cursor, session, rejections and token."""

@@ -1,0 +1,1 @@
+"""The site's mirror of the catalog, and the segments that it lists but cannot obtain."""

@@ -1,0 +1,1 @@
+"""Prefetches segments, and hands them to agents and readers (P3)."""

@@ -1,0 +1,100 @@
+"""Decides whether an agent needs a segment. Pulls, prefetch and the cache's eviction all ask here."""
+
+import contextlib
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+
+from replayhub.catalog.dot_sets import PullFilter
+from replayhub.catalog.records import Add
+from replayhub.catalog.view import CatalogView
+from replayhub.concurrency import get_time
+from replayhub.errors import ReplayHubError
+from replayhub.site.agents.cursors import Cursor
+from replayhub.transport.messages.agent import PullOrder
+
+ACTIVE_AGENT_SECONDS = 1800.0
+MAX_FILTER_COUNT = 64  # For each agent, which may pull one task at a time.
+
+
+@dataclass
+class _RecentPulls:
+    filter_times: dict[PullFilter, float] = field(default_factory=dict)  # Least recently used first.
+    order: PullOrder = "oldest"
+    is_skipping: bool = False
+    unread_ids: set[str] = field(default_factory=set)  # Handed in the latest batch, and not opened yet.
+
+    def list_filters(self) -> list[PullFilter]:
+        return [item for item, time in self.filter_times.items() if get_time() - time < ACTIVE_AGENT_SECONDS]
+
+
+class AgentDemand:
+    def __init__(
+        self,
+        site_name: str,
+        catalog: CatalogView,
+        cursors: Mapping[str, Cursor],
+        find_published: Callable[[str, Iterable[str]], set[str]],
+    ) -> None:
+        self._site_name = site_name
+        self._catalog = catalog
+        self._cursors = cursors
+        self._find_published = find_published
+        self._pulls: dict[str, _RecentPulls] = {}
+
+    def record_pull(self, agent_name: str, pull_filter: PullFilter, order: PullOrder, *, is_skipping: bool) -> None:
+        """`is_skipping` means that the agent takes the newest segments, and fewer than arrive."""
+        times = self._pulls.get(agent_name, _RecentPulls()).filter_times
+        times.pop(pull_filter, None)
+        times[pull_filter] = get_time()
+        self._pulls[agent_name] = _RecentPulls(dict(list(times.items())[-MAX_FILTER_COUNT:]), order, is_skipping)
+
+    def record_batch(self, agent_name: str, segment_ids: Iterable[str]) -> None:
+        if pulls := self._pulls.get(agent_name):
+            pulls.unread_ids = set(segment_ids)
+
+    def record_read(self, agent_name: str, segment_id: str) -> None:
+        if pulls := self._pulls.get(agent_name):
+            pulls.unread_ids.discard(segment_id)
+
+    def select_needed(self, cursor: Cursor, adds_by_id: Mapping[str, Mapping[int, Add]]) -> list[str]:
+        """Return the IDs that the agent has not published, rejected or been handed in its present session."""
+
+        def is_known(adds: Mapping[int, Add]) -> bool:
+            # R14: one dot of a segment stands for all of them, so a duplicate add causes no second delivery.
+            return cursor.delivered.contains_segment(adds) or any(
+                (add.site, add.agent) == (self._site_name, cursor.agent) for add in adds.values()
+            )
+
+        unknown_ids = [key for key, adds in adds_by_id.items() if key not in cursor.rejections and not is_known(adds)]
+        published_ids = self._find_published(cursor.agent, unknown_ids) if unknown_ids else set()
+        return [segment_id for segment_id in unknown_ids if segment_id not in published_ids]
+
+    def find_needing_agents(self, segment_id: str) -> set[str]:
+        """Return the agents that have yet to read the handed segment, or whose next pulls will probably take it."""
+        with contextlib.suppress(ReplayHubError):
+            if adds_by_id := self._catalog.look_up([segment_id]).adds:
+                adds = adds_by_id[segment_id]
+                return {
+                    name
+                    for name, pulls in self._get_active_pulls().items()
+                    # An agent need not report its reads, but it commits only what it has read.
+                    if (segment_id in pulls.unread_ids and not self._cursors[name].committed.contains_segment(adds))
+                    or (
+                        not pulls.is_skipping
+                        and any(item.matches(add) for item in pulls.list_filters() for add in adds.values())
+                        and self.select_needed(self._cursors[name], adds_by_id)
+                    )
+                }
+        return set()
+
+    def has_skipping_agent(self) -> bool:
+        return any(pulls.is_skipping for pulls in self._get_active_pulls().values())
+
+    def get_prefetch_order(self) -> PullOrder:
+        return "newest" if {pulls.order for pulls in self._get_active_pulls().values()} == {"newest"} else "oldest"
+
+    def _get_active_pulls(self) -> dict[str, _RecentPulls]:
+        self._pulls = {
+            name: item for name, item in self._pulls.items() if name in self._cursors and item.list_filters()
+        }
+        return self._pulls

@@ -1,0 +1,166 @@
+"""Decides which segments the site downloads, and in which order: those that a pull waits for, then new ones."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.records import Add
+from replayhub.concurrency import Signal, get_time
+from replayhub.errors import ReplayHubError, UnavailableError
+from replayhub.node.base import Node
+from replayhub.node.progress import SLOW_TRANSFER_SECONDS
+from replayhub.site.agents.cursors import CursorStore
+from replayhub.site.catalog.mirror import CatalogMirror
+from replayhub.site.delivery.demand import AgentDemand
+from replayhub.site.delivery.fair_queue import FairQueue
+from replayhub.site.outbox.queue import Outbox
+
+logger = logging.getLogger(__name__)
+
+DEMAND_CONCURRENCY = 4
+RETRY_CONCURRENCY = DEMAND_CONCURRENCY - 1  # Retries that wait for a timeout leave a worker for the other segments.
+PREFETCH_CONCURRENCY = 3  # More would delay the oldest segment, which a round needs first.
+MAX_GROUP_LENGTH = 1024
+SCAN_BATCH_SIZE = 1024
+RESUME_COUNT_PER_STREAM = 256
+PREFETCH_ATTEMPT_COUNT = 4
+RETRY_SECONDS = 0.5
+OWN_UPLOAD_WAIT_SECONDS = 2.0
+
+
+class Job(NamedTuple):
+    position: int
+    add: Add
+    attempt_count: int = 0
+
+
+class Prefetcher:
+    def __init__(
+        self,
+        node: Node,
+        cursors: CursorStore,
+        needs: AgentDemand,
+        mirror: CatalogMirror,
+        outbox: Outbox,
+        tasks: Sequence[str] | None,
+    ) -> None:
+        self.fetched_positions = BitMap64()  # A hint at what the cache holds, with which a pull finds it first.
+        self.failed_positions = BitMap64()  # Their latest download failed, so a pull requests them after the others.
+        self.deferred_positions = BitMap64()  # Those that failed in the present pass over `failed_positions`.
+        self.is_lost: Callable[[str], bool] = lambda _segment_id: False
+        self.download_ended = Signal()
+        self.queue: FairQueue[Job] = FairQueue(MAX_GROUP_LENGTH)
+        self._node = node
+        self._catalog = node.catalog
+        self._cursors = cursors
+        self._needs = needs
+        self._mirror = mirror
+        self._outbox = outbox
+        self._tasks = tasks
+        self._demands: dict[str, list[Job]] = {}  # By agent, in round-robin order.
+        self._active_demands: dict[str, Job] = {}
+        self._retry_times: dict[str, float] = {}
+        self._scanned: BitMap64 | None = None
+        self._queued = Signal()
+        node.cache.find_readers = needs.find_needing_agents
+
+    def request_downloads(self, agent_name: str, jobs: list[Job]) -> None:
+        """Replace the downloads that the pull of an agent is waiting for."""
+        if jobs := [job for job in jobs if job.add.id not in self._active_demands]:
+            self._demands[agent_name] = jobs
+            self._queued.notify()
+        else:
+            self._demands.pop(agent_name, None)
+
+    def has_failed_recently(self, segment_id: str) -> bool:
+        return segment_id in self._retry_times and get_time() < self._retry_times[segment_id]
+
+    async def queue_new_segments(self) -> None:
+        catalog = self._catalog
+        if self._scanned is None:
+            await self._node.links.changed.wait_until(lambda: self._mirror.has_caught_up and self._node.is_ready)
+            self._scanned = catalog.add_positions - self._select_resumed()
+        while not (positions := (catalog.add_positions - self._scanned)[:SCAN_BATCH_SIZE]):
+            await catalog.changed.wait()
+        for position, add in catalog.read_adds(list(positions)).items():
+            if self._tasks is None or add.task in self._tasks:
+                self.queue.push(add.task, add.site, Job(position, add))
+        self._scanned |= positions
+        self._scanned.run_optimize()
+        self._queued.notify()
+
+    def _select_resumed(self) -> BitMap64:
+        """After a start, prefetch only the recent segments that some agent lacks, not the whole history."""
+        recent = BitMap64()
+        for stream, head in self._catalog.vector.summarize().heads.items():
+            recent.update(self._catalog.get_positions(stream, max(1, head - RESUME_COUNT_PER_STREAM), head))
+        lacking = (recent - cursor.delivered.get_scanned() for cursor in self._cursors.by_agent.values())
+        return BitMap64().union(*lacking)
+
+    async def serve_demand(self, has_slow_upload: Callable[[float], bool]) -> None:
+        """Download for a pull. A slow download waits for the uploads of its round; later ones cannot starve it."""
+        while (agent_name := self._find_next_agent()) is None:
+            await self._queued.wait()
+        job, *other_jobs = self._demands.pop(agent_name)
+        self.request_downloads(agent_name, other_jobs)
+        if (segment_id := job.add.id) in self._active_demands:
+            return
+        self._active_demands[segment_id] = job
+        is_slow = self._node.throughput.estimate_seconds(job.add.size) > SLOW_TRANSFER_SECONDS
+        max_start_time = get_time() + SLOW_TRANSFER_SECONDS
+        try:
+            await self._download(job, lambda: is_slow and has_slow_upload(max_start_time))
+        finally:
+            del self._active_demands[segment_id]
+            self._queued.notify()
+
+    def _find_next_agent(self) -> str | None:
+        may_retry = sum(job.attempt_count > 0 for job in self._active_demands.values()) < RETRY_CONCURRENCY
+        return next((name for name, jobs in self._demands.items() if may_retry or not jobs[0].attempt_count), None)
+
+    async def prefetch_next(self, has_slow_upload: Callable[[float], bool]) -> None:
+        await self._queued.wait_until(lambda: self.queue)
+        if not self._mirror.rank_hubs():
+            await asyncio.sleep(RETRY_SECONDS)
+            return
+        job = self.queue.pop(newest=self._needs.get_prefetch_order() == "newest")
+        if not self._is_worth_prefetching(job.add):
+            return  # A pull downloads it if it is needed after all. Waiting would block the other jobs.
+        is_finished = await self._download(job, lambda: has_slow_upload(math.inf))
+        if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
+            await asyncio.sleep(RETRY_SECONDS)
+            self.queue.push(job.add.task, job.add.site, job._replace(attempt_count=job.attempt_count + 1))
+
+    async def _download(self, job: Job, should_suspend: Callable[[], bool]) -> bool:
+        """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
+        segment_id = job.add.id
+        await self._outbox.changed.wait_until(lambda: segment_id not in self._outbox.entries, OWN_UPLOAD_WAIT_SECONDS)
+        try:
+            await self._node.fetcher.fetch_segment(segment_id, should_suspend)
+        except ReplayHubError as error:
+            logger.debug("Cannot download segment %s: %s", segment_id, error)
+            now = get_time()
+            self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
+            self._retry_times[segment_id] = now + RETRY_SECONDS
+            self.fetched_positions.discard(job.position)
+            self.failed_positions.add(job.position)
+            self.deferred_positions.add(job.position)
+            return not isinstance(error, UnavailableError)
+        else:
+            self.fetched_positions.add(job.position)
+            self.failed_positions.discard(job.position)
+            self.deferred_positions.discard(job.position)
+            return True
+        finally:
+            self.download_ended.notify()
+
+    def _is_worth_prefetching(self, add: Add) -> bool:
+        if self.is_lost(add.id):
+            return False
+        agent_names = self._needs.find_needing_agents(add.id)
+        if not agent_names and self._needs.has_skipping_agent():
+            return False
+        return self._node.cache.has_space_for(add.size, agent_names)

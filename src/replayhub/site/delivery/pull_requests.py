@@ -1,0 +1,153 @@
+"""Hands segments to agents, each at most once as unseen (P3, R14)."""
+
+import asyncio
+import contextlib
+import functools
+from dataclasses import replace
+
+from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.dot_sets import PullFilter
+from replayhub.catalog.records import Add
+from replayhub.concurrency import get_time
+from replayhub.errors import ConflictError
+from replayhub.node.base import Node
+from replayhub.site.agents.cursors import Cursor, CursorStore, Session
+from replayhub.site.agents.sessions import Sessions
+from replayhub.site.catalog.lost_segments import LostSegments
+from replayhub.site.delivery.demand import AgentDemand
+from replayhub.site.delivery.prefetch import RETRY_SECONDS, Prefetcher
+from replayhub.site.delivery.pull_scan import Candidate, PullScan
+from replayhub.site.recovery.procedure import is_registered
+from replayhub.store.cache import SegmentCache
+from replayhub.transport.messages.agent import CountPending, Delivery, Pull, PullBatch
+from replayhub.transport.messages.status import SegmentEntry
+from replayhub.transport.service import Principal
+
+
+def create_delivery(cache: SegmentCache, entry: SegmentEntry, *, is_redelivered: bool = False) -> Delivery:
+    path = cache.files.volume.get_path(entry.id)
+    if cached := cache.get_trusted_entry(entry.id):
+        return Delivery(entry, is_redelivered, path, cached.status.changed_ns)
+    return Delivery(entry, is_redelivered, path, None)
+
+
+class Deliverer:
+    def __init__(
+        self,
+        node: Node,
+        cursors: CursorStore,
+        sessions: Sessions,
+        prefetcher: Prefetcher,
+        needs: AgentDemand,
+        lost_ids: LostSegments,
+    ) -> None:
+        self._node = node
+        self._cursors = cursors
+        self._sessions = sessions
+        self._prefetcher = prefetcher
+        self._needs = needs
+        prefetcher.is_lost = lambda segment_id: segment_id in lost_ids
+        self._create_scan = functools.partial(PullScan, node.catalog, node.cache, prefetcher, needs, lost_ids)
+        self._scans: dict[str, tuple[Pull, PullScan]] = {}  # The first request and state of each agent's latest pull.
+        self._failure_counts: dict[str, int] = {}  # `failed_transfer_count` at each agent's latest new pull or batch.
+
+    async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
+        batch = await self._wait_for_batch(request)
+        batch.disk = self._node.disk.get_version()
+        return batch
+
+    async def _wait_for_batch(self, request: Pull) -> PullBatch:
+        deadline = get_time() + request.wait_seconds
+        initial_progress = self._node.fetcher.get_progress()
+        while True:
+            start_time = get_time()
+            async with self._cursors.locks.hold(request.agent):
+                cursor, session = self._sessions.get_session(request)
+                if session.batch_number == request.batch_number:
+                    self._node.check_ready()
+                    with contextlib.suppress(ConflictError):  # A later pull may be the first to receive this batch.
+                        self._get_scan(cursor, request)
+                    return self._repeat_batch(cursor, session, PullFilter.from_names(request.tasks, request.sites))
+                scan = self._get_scan(cursor, request)
+                scan.skip_rejected(cursor)
+                has_advanced = scan.examine_next(cursor)
+                batch = scan.list_ready(request.limit) if is_registered(self._node) else {}
+                deliveries = await self._deliver_batch(cursor, request, scan, batch)
+                scan.request_downloads(request.limit - len(batch))
+            if deliveries or scan.is_finished or (not has_advanced and get_time() >= deadline):
+                has_progress = self._has_progress(request.agent, scan, initial_progress)
+                next_batch_number = request.batch_number + bool(deliveries)
+                return PullBatch(deliveries, scan.is_finished, next_batch_number, len(scan.lost), has_progress)
+            if has_advanced:
+                await asyncio.sleep(0)
+                if scan.lost:  # An upload takes many steps of the event loop, and each would wait for a whole window.
+                    await asyncio.sleep(min(get_time() - start_time, RETRY_SECONDS))
+            else:
+                await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, deadline - get_time()))
+                scan.retry_deferred()
+
+    def _has_progress(self, agent_name: str, scan: PullScan, initial_progress: dict[str, int]) -> bool:
+        """After a failed transfer, only a delivery counts. Transfers that keep failing would never let a pull end."""
+        fetcher = self._node.fetcher
+        return fetcher.failed_transfer_count == self._failure_counts[agent_name] and any(
+            key in scan and size > initial_progress.get(key, 0) for key, size in fetcher.get_progress().items()
+        )
+
+    def _get_scan(self, cursor: Cursor, request: Pull) -> PullScan:
+        pull_filter = PullFilter.from_names(request.tasks, request.sites)
+        first, previous = self._scans.get(request.agent, (None, None))
+        if first and previous and first.session == request.session:
+            if request.pull_number < first.pull_number:
+                raise ConflictError(f"Pull {request.pull_number} ended when pull {first.pull_number} began.")
+            if (request.pull_number, pull_filter, request.order) == (first.pull_number, previous.filter, first.order):
+                return previous
+        is_skipping = request.order == "newest" and previous is not None and previous.is_skipping
+        self._needs.record_pull(request.agent, pull_filter, request.order, is_skipping=is_skipping)
+        scan = self._create_scan(cursor, pull_filter, request.order, previous)
+        self._scans[request.agent] = request, scan
+        self._failure_counts[request.agent] = self._node.fetcher.failed_transfer_count
+        return scan
+
+    async def _deliver_batch(
+        self, cursor: Cursor, request: Pull, scan: PullScan, batch: dict[str, Candidate]
+    ) -> list[Delivery]:
+        flags = {key: cursor.handed.contains_segment(item.adds) for key, item in batch.items()}
+        positions = scan.skipped | BitMap64([position for item in batch.values() for position in item.positions])
+        cursor = replace(
+            cursor,
+            handed=cursor.handed.with_positions(positions, scan.filter),
+            delivered=cursor.delivered.with_positions(positions, scan.filter),
+            last_pull_time=self._node.environment.get_wall_time(),
+        )
+        self._needs.record_batch(cursor.agent, batch)
+        if batch:
+            self._failure_counts[request.agent] = self._node.fetcher.failed_transfer_count
+            # R14: `handed` is durable before the response exists, so no crash can present these as unseen again. The
+            # batch is stored with it, so a lost response can be repeated to the same process instead.
+            await self._cursors.save([replace(cursor, session=Session(request.session, request.batch_number, flags))])
+        else:
+            self._cursors.by_agent[cursor.agent] = cursor  # Skipped positions need no write: a later scan finds them.
+        scan.mark_delivered(batch)
+        return [self._create_delivery(item.add, is_redelivered=flags[key]) for key, item in batch.items()]
+
+    def _repeat_batch(self, cursor: Cursor, session: Session, pull_filter: PullFilter) -> PullBatch:
+        def rank_add(add: Add) -> tuple[bool, float]:
+            return not pull_filter.matches(add), add.time  # `PullScan` selects the earliest add that matches.
+
+        live = self._node.catalog.look_up(session.batch).adds
+        deliveries = [
+            self._create_delivery(min(live[segment_id].values(), key=rank_add), is_redelivered=is_redelivered)
+            for segment_id, is_redelivered in session.batch.items()
+            if segment_id in live and segment_id not in cursor.rejections
+        ]
+        return PullBatch(deliveries, is_finished=False, next_batch_number=session.batch_number + 1)
+
+    def _create_delivery(self, add: Add, *, is_redelivered: bool) -> Delivery:
+        return create_delivery(self._node.cache, SegmentEntry.from_add(add), is_redelivered=is_redelivered)
+
+    async def handle_count_pending(self, _principal: Principal, request: CountPending) -> int:
+        cursor, _ = self._sessions.get_session(request)
+        first_request, scan = self._scans.get(request.agent, (None, None))
+        if not (first_request and scan and first_request.session == request.session):
+            scan = self._create_scan(cursor, PullFilter.from_names(request.tasks, request.sites))
+        return scan.count_pending(cursor)

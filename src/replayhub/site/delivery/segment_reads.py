@@ -1,0 +1,38 @@
+"""Admits the agents' `GET` requests for segments (R18)."""
+
+import contextlib
+from collections.abc import AsyncIterator
+
+from replayhub.errors import StorageFullError
+from replayhub.node.base import Node
+from replayhub.node.pass_through import open_file_or_pass_through
+from replayhub.store.volume import DiskError
+from replayhub.transport.admission import AdmissionPool
+from replayhub.transport.service import SegmentSource
+
+
+class SegmentReads:
+    """A request that starts a download from a hub takes a slot of `fetch_pool`, so it cannot block local reads."""
+
+    def __init__(self, node: Node, read_pool: AdmissionPool, fetch_pool: AdmissionPool) -> None:
+        self._node = node
+        self._read_pool = read_pool
+        self._fetch_pool = fetch_pool
+
+    @contextlib.asynccontextmanager
+    async def open_segment(self, client: str, segment_id: str) -> AsyncIterator[SegmentSource]:
+        node = self._node
+        node.catalog.check_not_pruned(segment_id)
+        async with node.verify_on_disk_error(segment_id), contextlib.AsyncExitStack() as stack:
+            with node.cache.pin(segment_id):
+                if segment_id in node.fetcher.get_progress() and not self._has_file(segment_id):
+                    # This holds no slot: a client repeats its request while it waits, and an abandoned one still runs.
+                    with contextlib.suppress(StorageFullError, DiskError):  # `open_file_or_pass_through` then relays.
+                        await node.fetcher.fetch_segment(segment_id)
+                pool = self._read_pool if self._has_file(segment_id) else self._fetch_pool
+                await stack.enter_async_context(pool.admit(client))
+                source = await stack.enter_async_context(open_file_or_pass_through(node, segment_id, may_fetch=True))
+            yield source
+
+    def _has_file(self, segment_id: str) -> bool:
+        return segment_id in self._node.cache or self._node.durable_files.has_servable_file(segment_id)

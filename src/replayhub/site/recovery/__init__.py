@@ -1,0 +1,1 @@
+"""A site's recovery from an empty or old disk (R16)."""

@@ -1,0 +1,1 @@
+"""Mirrors the agents' state to the hubs (R16)."""

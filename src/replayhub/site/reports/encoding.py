@@ -1,0 +1,92 @@
+"""Encodes the agents' commits, rejections and sessions for a report of bounded size."""
+
+import asyncio
+import zlib
+from typing import NamedTuple
+
+import msgspec
+
+from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.dot_sets import DotSet, export_dot_set
+from replayhub.catalog.view import CatalogView
+from replayhub.site.agents.cursors import Cursor, CursorStore, merge_session_ids
+from replayhub.site.agents.duplicate_publications import REPEATED_KEY, DuplicatePublications
+from replayhub.site.agents.rejections import find_rejected_positions
+from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, MAX_REMOVED_ID_COUNT, AgentHistory, RemovedIds
+from replayhub.transport.messages.status import MAX_AGENT_COUNT
+
+EMPTY_PORTABLE_SET = zlib.compress(msgspec.msgpack.encode([1, [], [], {}]))  # It names no stream.
+
+
+class ExportedCursors(NamedTuple):
+    committed: dict[str, bytes]
+    rejected: dict[str, bytes]
+    omitted_names: list[str]  # These agents exceed MAX_MIRRORED_BYTES, and are mirrored with an empty cursor.
+
+
+class _Export(NamedTuple):
+    cursor: Cursor
+    repeated: BitMap64
+    committed: bytes
+    rejected: bytes
+
+    @property
+    def size(self) -> int:
+        return len(self.committed) + len(self.rejected)
+
+
+class CursorExporter:
+    def __init__(self, catalog: CatalogView, repeats: DuplicatePublications) -> None:
+        self._repeats = repeats
+        self._catalog = catalog
+        self._exports: dict[str, _Export] = {}
+
+    async def export_cursors(self, cursors: list[Cursor]) -> ExportedCursors:
+        """Encode the smallest cursors first, so that a fragmented one displaces no other."""
+        self._exports = {cursor.agent: await self._export_cursor(cursor) for cursor in cursors}
+        result, total_bytes = ExportedCursors({}, {}, []), 0
+        for name, export in sorted(self._exports.items(), key=lambda item: item[1].size):
+            total_bytes += export.size
+            if total_bytes > MAX_MIRRORED_BYTES:
+                result.omitted_names.append(name)
+                result.committed[name] = EMPTY_PORTABLE_SET
+                continue
+            result.committed[name] = export.committed
+            if export.rejected:
+                result.rejected[name] = export.rejected
+        return result
+
+    async def _export_cursor(self, cursor: Cursor) -> _Export:
+        previous, repeated = self._exports.get(cursor.agent), self._repeats.get_positions(cursor.agent)
+        if previous and previous.repeated != repeated:
+            previous = None
+        if previous and previous.cursor is cursor:
+            return previous
+        await asyncio.sleep(0)
+        if previous and previous.cursor.rejections is cursor.rejections:
+            rejected = previous.rejected
+        else:
+            positions = find_rejected_positions(self._catalog, cursor.rejections)
+            excluded = DotSet(positions, {REPEATED_KEY: repeated} if repeated else {})
+            rejected = export_dot_set(self._catalog, excluded) if positions or repeated else b""
+        return _Export(cursor, repeated, export_dot_set(self._catalog, cursor.committed), rejected)
+
+
+def export_histories(store: CursorStore, removals: dict[str, tuple[str, ...]]) -> dict[str, AgentHistory]:
+    """Return the histories of all cursors, and of as many of the latest `removals` as the report can hold."""
+
+    def export_history(cursor: Cursor) -> AgentHistory:
+        removed = store.read_removed_ids(cursor.agent)
+        return AgentHistory(
+            merge_session_ids(cursor.fenced_session_ids),
+            cursor.owner_id,
+            cursor.creation_id,
+            cursor.revision,
+            cursor.committer_id,
+            cursor.open_count,
+            RemovedIds(removed.session_ids[:MAX_REMOVED_ID_COUNT], removed.creation_ids[:MAX_REMOVED_ID_COUNT]),
+        )
+
+    removed_names = list(removals)[: max(0, MAX_AGENT_COUNT - len(store.by_agent))]
+    cursors = [*(Cursor(name, fenced_session_ids=removals[name]) for name in removed_names), *store.by_agent.values()]
+    return {cursor.agent: export_history(cursor) for cursor in cursors}
