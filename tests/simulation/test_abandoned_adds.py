@@ -44,7 +44,7 @@ def test_hub_names_the_matching_segments_after_its_restart_without_the_site(worl
 
 
 def test_truncated_report_is_named_until_its_segments_are_listed_again(world, monkeypatch):
-    for module in ("site.abandoned_adds", "hub.recall_requests"):
+    for module in ("site.catalog.orphaned_adds", "hub.membership.recall_requests"):
         monkeypatch.setattr(f"replayhub.{module}.MAX_ABANDONED_ADD_COUNT", 1)
     upload = abandon_segment(world)
     assert list_abandoned(world, tasks=["liver"]) == AbandonedSegments([upload.id], [world.site.name], [])
@@ -62,7 +62,7 @@ def test_site_that_is_down_since_the_removal_is_named_until_it_reports(world):
 
 
 def test_truncated_report_is_named_only_if_an_omitted_segment_may_match(world, monkeypatch):
-    for module in ("site.abandoned_adds", "hub.recall_requests"):
+    for module in ("site.catalog.orphaned_adds", "hub.membership.recall_requests"):
         monkeypatch.setattr(f"replayhub.{module}.MAX_ABANDONED_ADD_COUNT", 1)
     uploads = [world.create_upload(1, "spleen")]
     uploads.append(abandon_segment(world, earlier_uploads=uploads))
