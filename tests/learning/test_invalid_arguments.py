@@ -11,7 +11,8 @@ from replayhub import Agent, InvalidRequestError, ReplayBuffer
     [
         ("seed", lambda buffer: buffer.sample_rows(1, seed=-1)),
         ("seed", lambda buffer: buffer.sample_rows(1, seed=1.5)),
-        ("end_columns", lambda buffer: buffer.sample_sequences(1, 1, end_columns=None)),
+        ("end_columns", lambda buffer: buffer.sample_sequences(1, 1, end_columns=1)),
+        ("padding", lambda buffer: buffer.sample_sequences(1, 1, padding="zeros")),
         ("arrays", lambda buffer: buffer.add_arrays("other", "liver", "site", [1])),
         ("segment", lambda buffer: buffer.add_segment(None)),
         ("agent", lambda buffer: buffer.remove_pruned(None)),

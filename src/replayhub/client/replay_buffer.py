@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 
 from replayhub.client.agent import Agent
 from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, normalize_segment_ids, validate_count
-from replayhub.client.row_queue import Entry, RowQueue, SequenceStarts
+from replayhub.client.episodes import Padding, create_sequence_options
+from replayhub.client.row_queue import Entry, QueueSequences, RowQueue
 from replayhub.client.segments import Segment
 from replayhub.errors import InvalidCheckpointError, InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
@@ -130,15 +131,16 @@ class ReplayBuffer:
             if segment_id in self:
                 return
             try:
-                rows = self._pack_rows(dict(flatten_columns(arrays)))
+                rows = self._pack_rows(columns := dict(flatten_columns(arrays)))
             except InvalidSegmentError as error:
                 raise InvalidSegmentError(f"Cannot add segment {segment_id} ({task=}, {site=}). {error}") from None
             outer_key, inner_key, *_ = [*({"task": task, "site": site}[name] for name in self.balance), "", ""]
             stratum = self._strata.setdefault((outer_key, inner_key), RowQueue())
             if time is None:
                 time = max(stratum.get_latest_time(), min_time)
+            is_trimmed = len(rows) < len(next(iter(columns.values())))
             try:
-                stratum.insert_entry(Entry(segment_id, task, site, rows, time))
+                stratum.insert_entry(Entry(segment_id, task, site, rows, time, is_trimmed))
                 self._evict_excess_rows()
             except BaseException:  # A signal handler can raise one between the insertion and the last eviction.
                 self._evict_excess_rows()
@@ -163,20 +165,23 @@ class ReplayBuffer:
             return self._draw_sample(self._strata, count, seed)
 
     def sample_sequences(
-        self, count: int, length: int, seed: Seed = None, end_columns: Sequence[str] = ("terminated", "truncated")
+        self,
+        count: int,
+        length: int,
+        seed: Seed = None,
+        end_columns: Sequence[str] | None = None,
+        padding: Padding = None,
     ) -> ReplaySample:
         """Sample `length` consecutive rows of one episode, `count` times. Arrays have the shape (count, length, ...).
 
-        An episode ends with its segment, or at a row in which any of `end_columns` is true.
+        An episode ends with its segment, or at a row in which any of `end_columns` is true. By default, the flags of
+        Gymnasium, TorchRL, Stable-Baselines3, RLDS and Minari apply. With `padding="repeat"`, a sequence may also end
+        in an episode's first `length - 1` rows, and then begins with repetitions of the first row.
         """
-        if not isinstance(end_columns, Iterable):
-            raise InvalidRequestError(f"end_columns must be a sequence of column names, not {end_columns!r}.")
-        length, names = validate_count(length, "length", minimum=1), tuple(end_columns)
+        options = create_sequence_options(length, end_columns, padding)
         with self._lock:
-            if (column_names := self._row_type.names) and not (names and set(column_names) >= set(names)):
-                raise InvalidRequestError(f"end_columns must list some of {list(column_names)}, not {end_columns!r}.")
-            strata = {key: SequenceStarts(queue, self._row_type, length, names) for key, queue in self._strata.items()}
-            return self._draw_sample(strata, count, seed, length)
+            strata = {key: QueueSequences(queue, self._row_type, options) for key, queue in self._strata.items()}
+            return self._draw_sample(strata, count, seed, options.length)
 
     def state_dict(self) -> dict[str, Any]:
         """Return a copy of the contents, in built-in types."""
@@ -213,7 +218,7 @@ class ReplayBuffer:
             return [entry for stratum in self._strata.values() for entry in stratum.entries]
 
     def _draw_sample(
-        self, strata: Mapping[StratumKey, RowQueue | SequenceStarts], count: int, seed: Seed, length: int | None = None
+        self, strata: Mapping[StratumKey, RowQueue | QueueSequences], count: int, seed: Seed, length: int | None = None
     ) -> ReplaySample:
         count = validate_count(count, "count", minimum=1)
         try:
@@ -229,13 +234,13 @@ class ReplayBuffer:
         weights = [1 / (len(stratum_counts) * stratum_counts[outer_key]) for outer_key, _ in keys]
         source_indices = generator.choice(len(sources), count, p=weights)
         row_indices = generator.integers(np.array(list(map(len, sources)))[source_indices])
-        starts = [
-            sources[source_index].locate_row(row_index)
+        locations = [
+            sources[source_index].locate_rows(row_index)
             for source_index, row_index in zip(source_indices.tolist(), row_indices.tolist(), strict=True)
         ]
-        rows = np.concatenate([entry.rows[start : start + (length or 1)] for entry, start in starts])
+        rows = np.concatenate([entry.rows[selector] for entry, selector in locations])
         columns = self._unpack_rows(rows.reshape(count, length, -1) if length else rows)
-        return ReplaySample(np.array([entry.task for entry, _ in starts]), nest_columns(columns))
+        return ReplaySample(np.array([entry.task for entry, _ in locations]), nest_columns(columns))
 
     def _pack_rows(self, columns: Mapping[str, Array]) -> NDArray[np.uint8]:
         """Validate `columns`, and return a copy of their last rows, as many as `max_bytes` allows."""

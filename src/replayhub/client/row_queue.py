@@ -3,7 +3,7 @@
 import bisect
 import itertools
 import math
-from collections.abc import Sequence, Set
+from collections.abc import Set
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from replayhub.client.episodes import SequenceOptions, Sequences
 from replayhub.client.interrupts import run_uninterrupted
 
 
@@ -23,18 +24,15 @@ class Entry:
     site: str
     rows: NDArray[np.uint8]  # Of the shape (row count, bytes in a row).
     time: float = 0.0  # The order of eviction.
-    _cached_starts: tuple[tuple[int, Sequence[str]], NDArray[Any]] | None = field(default=None, init=False)
+    is_trimmed: bool = False  # Whether earlier rows of the segment were evicted.
+    _cached_sequences: Sequences | None = field(default=None, init=False)
 
-    def find_sequence_starts(self, row_type: np.dtype[Any], length: int, end_columns: Sequence[str]) -> NDArray[Any]:
-        """Return each row at which `length` rows start, of which only the last may end an episode."""
-        if self._cached_starts is None or self._cached_starts[0] != (length, end_columns):
-            records = self.rows.view(row_type)
-            is_end = np.hstack([records[name].reshape(len(records), -1) for name in end_columns]).any(axis=1)
-            episode_numbers = is_end.cumsum() - is_end
-            last_numbers = episode_numbers[length - 1 :]
-            starts = np.flatnonzero(episode_numbers[: len(last_numbers)] == last_numbers)
-            self._cached_starts = (length, end_columns), starts
-        return self._cached_starts[1]
+    def find_sequences(self, row_type: np.dtype[Any], options: SequenceOptions) -> Sequences:
+        if self._cached_sequences is None or self._cached_sequences.options != options:
+            records = self.rows.view(row_type)[:, 0]
+            columns = {name: records[name] for name in row_type.names or ()}
+            self._cached_sequences = Sequences(columns, options, is_trimmed=self.is_trimmed)
+        return self._cached_sequences
 
 
 class RowQueue:
@@ -54,11 +52,12 @@ class RowQueue:
         queue._replace_entries(0, 0, self.entries, 0)
         return queue
 
-    def locate_row(self, index: int) -> tuple[Entry, int]:
-        """Return the entry that has row `index` of the queue, and that row's index in the entry."""
+    def locate_rows(self, index: int) -> tuple[Entry, slice]:
+        """Return the entry that has row `index` of the queue, and that row's slice in the entry."""
         offset = self._offsets[0] + index
         entry_index = bisect.bisect(self._offsets, offset) - 1
-        return self.entries[entry_index], offset - self._offsets[entry_index]
+        start = offset - self._offsets[entry_index]
+        return self.entries[entry_index], slice(start, start + 1)
 
     def get_latest_time(self) -> float:
         """Return the latest finite time."""
@@ -85,7 +84,8 @@ class RowQueue:
             stop = bisect.bisect_left(self._offsets, first_offset)
             entry = self.entries[stop - 1]
             rows = entry.rows[first_offset - self._offsets[stop - 1] :].copy()  # A view would retain the evicted rows.
-            self._replace_entries(0, stop, [replace(entry, rows=rows)] if len(rows) else [], first_offset)
+            kept_entries = [replace(entry, rows=rows, is_trimmed=True)] if len(rows) else []
+            self._replace_entries(0, stop, kept_entries, first_offset)
 
     def _replace_entries(self, start: int, stop: int, entries: list[Entry], first_offset: int) -> None:
         offsets = list(itertools.accumulate((len(entry.rows) for entry in entries), initial=first_offset))
@@ -97,17 +97,18 @@ class RowQueue:
         )
 
 
-class SequenceStarts:
-    """The rows of a `RowQueue` at which `length` consecutive rows of one episode start."""
+class QueueSequences:
+    """The sequences of all entries of a `RowQueue`."""
 
-    def __init__(self, queue: RowQueue, row_type: np.dtype[Any], length: int, end_columns: Sequence[str]) -> None:
+    def __init__(self, queue: RowQueue, row_type: np.dtype[Any], options: SequenceOptions) -> None:
         self._entries = queue.entries
-        self._starts = [entry.find_sequence_starts(row_type, length, end_columns) for entry in queue.entries]
-        self._offsets = list(itertools.accumulate(map(len, self._starts), initial=0))
+        self._sequences = [entry.find_sequences(row_type, options) for entry in queue.entries]
+        self._offsets = list(itertools.accumulate(map(len, self._sequences), initial=0))
 
     def __len__(self) -> int:
         return self._offsets[-1]
 
-    def locate_row(self, index: int) -> tuple[Entry, int]:
+    def locate_rows(self, index: int) -> tuple[Entry, slice | NDArray[Any]]:
         entry_index = bisect.bisect(self._offsets, index) - 1
-        return self._entries[entry_index], int(self._starts[entry_index][index - self._offsets[entry_index]])
+        selector = self._sequences[entry_index].get_row_selector(index - self._offsets[entry_index])
+        return self._entries[entry_index], selector
