@@ -14,11 +14,12 @@ import pytest
 
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE
 from replayhub.errors import StorageFullError
+from replayhub.store.cache import MIN_FREE_BYTES
 from replayhub.store.reserve import RESERVE_BYTES
 from replayhub.transport.messages.admin import PruneSegments
 from tests.harness import create_segment, get_sorted_ids, publish_saved, pull_segments, upload_segment, wait_until
 
-MOUNT_SCRIPT = 'mount -t tmpfs -o size=200m,nr_inodes=2k tmpfs "$0" && echo mounted && exec cat'
+MOUNT_SCRIPT = 'mount -t tmpfs -o size=$1,nr_inodes=2k tmpfs "$0" && echo mounted && exec cat'
 
 
 def restart_in_namespace(node, namespace_process_id, *options):
@@ -35,9 +36,9 @@ def restart_in_namespace(node, namespace_process_id, *options):
 def rebuild_on_small_disk():
     with contextlib.ExitStack() as stack:
 
-        def rebuild_on_small_disk(node):
+        def rebuild_on_small_disk(node, size="200m"):
             """Give `node` a tmpfs as `data/`, in a private mount namespace. Return a function that restarts it."""
-            command = ["unshare", "--map-root-user", "--mount", "sh", "-c", MOUNT_SCRIPT, node.data_path]
+            command = ["unshare", "--map-root-user", "--mount", "sh", "-c", MOUNT_SCRIPT, node.data_path, size]
             process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
             if not process.stdout.readline():
                 pytest.skip("Unprivileged mount namespaces are not available.")
@@ -155,6 +156,22 @@ def test_full_site_refuses_publications_and_skips_no_delivery(start_network, reb
 
     filler_path.unlink()
     assert get_sorted_ids(pull_segments(learner, 10)) == sorted(segment_ids)
+
+
+def test_cache_leaves_the_free_space_that_the_checks_require(start_network, rebuild_on_small_disk):
+    network = start_network(2, 2)
+    site = network.sites[1]
+    rebuild_on_small_disk(site, "640m")
+    learner = network.open_agent("learner", "site-2", kit=network.create_remote_kit("site-2"))
+    publish_saved(network.open_agent("producer"), 20, size_bytes=10_000_000)
+    pull_segments(learner, 20)
+    learner.commit()
+    assert site.get_status().free_bytes >= MIN_FREE_BYTES
+    assert site.get_status().cache_bytes > 0
+
+    (site.data_path / "checkpoint").write_bytes(bytes(90_000_000))
+
+    wait_until(lambda: site.get_status().free_bytes >= MIN_FREE_BYTES)
 
 
 def test_full_hub_rebuilds_a_damaged_catalog(start_network, rebuild_on_small_disk):

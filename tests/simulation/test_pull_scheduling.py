@@ -8,6 +8,7 @@ import pytest
 
 from replayhub.errors import UnavailableError, UnreachableError
 from replayhub.site.delivery import pull_scan
+from replayhub.store.cache import MIN_FREE_BYTES
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.transport.messages.agent import OpenAgent, Pull
 from replayhub.transport.service import Download
@@ -91,7 +92,7 @@ def test_backlog_is_downloaded_once_on_a_disk_smaller_than_cache_size():
     async def run_scenario(world):
         await save_uncached_segments(world, 40)
         site, learner = set_cache_size(world, 1000), Learner(world, "learner")
-        disk_bytes = 2 * CATALOG_RESERVE_BYTES + 6 * SEGMENT_BYTES
+        disk_bytes = MIN_FREE_BYTES + CATALOG_RESERVE_BYTES + 6 * SEGMENT_BYTES
         site.cache.files.volume.get_free_bytes = lambda: disk_bytes - site.cache.used_bytes
         read_bytes = 0
         async for entry in learner.iterate_entries():

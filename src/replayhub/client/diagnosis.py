@@ -23,6 +23,7 @@ from replayhub.client.health import (
 from replayhub.client.network import NetworkClient, describe_state
 from replayhub.client.saving_checks import find_outbox_problems, find_saving_problems
 from replayhub.errors import ReplayHubError
+from replayhub.store.cache import MIN_FREE_BYTES
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, SiteStatus
@@ -155,9 +156,11 @@ def _check_disk(node: HubStatus | SiteStatus) -> Finding:
         is_low = seconds is not None and seconds < DISK_WARNING_SECONDS
         detail += "" if seconds is None else f" Full in {format_duration(seconds)} at the present output."
     else:
-        remedy = "Add disk space, or lower outbox_size."
         is_low = (node.outbox_capacity_bytes or 0) > node.free_bytes + node.cache_bytes + node.outbox_bytes
         detail += " The disk would fill before the outbox does." if is_low else ""
+        remedy = "Add disk space, or lower outbox_size."
+        if node.outbox_bytes < MIN_FREE_BYTES - node.free_bytes:  # An empty outbox would not end the shortage.
+            remedy = "Add disk space, or delete other files from that file system."
     if problem := next(find_disk_problems(node), None):
         return Finding("error", "disk", node.name, problem, remedy)
     return Finding("warning" if is_low else "ok", "disk", node.name, detail, remedy)

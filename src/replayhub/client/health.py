@@ -12,13 +12,13 @@ from replayhub.client.fan_out import Outcomes
 from replayhub.client.network import PROBE_TIMEOUT_SECONDS, NetworkClient, describe_state
 from replayhub.client.saving_checks import Problem, find_outbox_problems, find_saving_problems
 from replayhub.errors import UnavailableError
+from replayhub.store.cache import MIN_FREE_BYTES
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, ReportedSite, SiteStatus
 from replayhub.units import format_duration, format_rate, format_size
 
 MAX_QUEUED_SECONDS = 300.0
 FIRST_REPORT_SECONDS = 10.0
-MIN_FREE_BYTES = 500 * 10**6
 POLL_INTERVAL_SECONDS = 0.5
 LOSS_REMEDY = "Start any stopped site, restore the files or publish them again. To give them up, prune their IDs."
 ABANDONMENT_REMEDY = (

@@ -25,7 +25,7 @@ from replayhub.node.links import HubLink, HubLinks
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.node.prune_cleanup import PruneCleanup
 from replayhub.node.rollback_check import RollbackCheck
-from replayhub.store.cache import SegmentCache
+from replayhub.store.cache import FREE_SPACE_CHECK_INTERVAL_SECONDS, SegmentCache
 from replayhub.store.chunks import create_chunk_reader
 from replayhub.store.files import SegmentFiles
 from replayhub.store.volume import DiskError
@@ -104,6 +104,7 @@ class Node(abc.ABC):
                 await self.disk.save()
                 self.start_task(self.cache.load_entries())
                 self.start_task(repeat_forever(self.cache.delete_discarded))
+                self.start_task(repeat_forever(self.cache.release_disk_space, FREE_SPACE_CHECK_INTERVAL_SECONDS))
                 self.start_task(repeat_forever(self._prune_cleanup.delete_quarantined))
                 self.start_task(repeat_forever(self.auditor.run_pass))
                 self.start_task(repeat_forever(self.auditor.repair_damaged_rows, ROW_REPAIR_INTERVAL_SECONDS))

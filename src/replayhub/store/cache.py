@@ -15,13 +15,15 @@ from dataclasses import dataclass
 
 from replayhub.concurrency import KeyedLock, Signal, get_time
 from replayhub.errors import ReplayHubError, UnavailableError
-from replayhub.store.files import CATALOG_RESERVE_BYTES, SegmentFiles
+from replayhub.store.files import SegmentFiles
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import SHARDS, DiskError, FileStatus, Volume
 
 logger = logging.getLogger(__name__)
 
 MAX_ENTRY_COUNT = 100_000
+MIN_FREE_BYTES = 500 * 10**6  # The health checks require it. The cache leaves it free, beside the catalog's reserve.
+FREE_SPACE_CHECK_INTERVAL_SECONDS = 5.0
 RESERVED_INODE_COUNT = 256  # For the files and directories of concurrent transfers, each of which reclaims space first.
 MIN_FREE_INODE_COUNT = 64  # Unread entries are evicted only for this part of the reserve.
 EVICTION_CANDIDATE_COUNT = 16
@@ -150,7 +152,7 @@ class SegmentCache:
 
     def get_usable_bytes(self) -> int:
         """Return the capacity, or the size to which the cache can grow on its disk if that is less."""
-        disk_bytes = self.used_bytes + self.files.incoming_bytes + self.files.get_spare_bytes() - CATALOG_RESERVE_BYTES
+        disk_bytes = self.used_bytes + self.files.incoming_bytes + self.files.get_spare_bytes() - MIN_FREE_BYTES
         return min(self.get_capacity_bytes(), disk_bytes)
 
     def has_space_for(self, size: int, readers: set[str]) -> bool:
@@ -176,6 +178,15 @@ class SegmentCache:
             self._discard_file(victim)
         await self._delete_batch()
 
+    async def release_disk_space(self) -> None:
+        """Evict the entries that no agent has yet to read, if other files have left less than MIN_FREE_BYTES."""
+        missing_bytes = MIN_FREE_BYTES - self.files.get_spare_bytes() if self._entries else 0
+        while missing_bytes > 0 and (
+            victim := next((key for key, readers in self._generate_eviction_candidates() if not readers), None)
+        ):
+            missing_bytes -= self._entries[victim].status.size
+            self._discard_file(victim)
+
     async def delete_discarded(self) -> None:
         """Wait for discarded files, and delete one batch of them."""
         await self._has_discarded.wait_until(lambda: self._discarded)
@@ -195,7 +206,7 @@ class SegmentCache:
 
     def _get_excess_bytes(self, size: int, extra_disk_bytes: int = 0) -> int:
         over_capacity = self.used_bytes + self.files.incoming_bytes + size - self.get_capacity_bytes()
-        over_disk = size + self.shares_disk * extra_disk_bytes + CATALOG_RESERVE_BYTES - self.files.get_spare_bytes()
+        over_disk = size + self.shares_disk * extra_disk_bytes + MIN_FREE_BYTES - self.files.get_spare_bytes()
         return max(over_capacity, over_disk, len(self._entries) - MAX_ENTRY_COUNT)
 
     def _get_inode_shortfall(self) -> int:
