@@ -28,11 +28,11 @@ def test_node_uses_https_proxy_except_for_no_proxy_hosts(silent_proxy, start_net
     (listener, proxy_url), network = silent_proxy, start_network(2, 1)
     node = network.nodes[node_name]
     node.kill()
-    node.start(environment={"HTTPS_PROXY": proxy_url, "NO_PROXY": ""})
+    node.start(environment={"HTTPS_PROXY": proxy_url, "NO_PROXY": "<-loopback>"})
     with listener.accept()[0] as connection:
         assert connection.recv(1000).startswith(b"CONNECT 127.0.0.1:")
 
-    node.environment |= {"HTTPS_PROXY": proxy_url, "NO_PROXY": "127.0.0.0/8"}
+    node.environment |= {"HTTPS_PROXY": proxy_url, "NO_PROXY": "<-loopback>,127.0.0.0/8"}
     node.restart()
     network.wait_until_listed(publish_saved(network.open_agent("writer")))
 

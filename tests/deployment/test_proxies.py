@@ -11,7 +11,7 @@ import threading
 import pytest
 
 from replayhub.deployment.certificates import create_authority, issue_server_certificate
-from replayhub.deployment.hub_client import create_hub_client
+from replayhub.deployment.hub_client import HubDialer
 from replayhub.errors import ConfigurationError
 from replayhub.names import parse_address
 from tests.harness import compute_sorted_hashes, publish_saved, pull_segments, wait_until
@@ -124,4 +124,4 @@ def test_site_works_through_a_proxy_that_terminates_tls(start_network):
 
 def test_ca_bundle_with_a_nul_character_is_refused(tmp_path):
     with pytest.raises(ConfigurationError, match="NUL character"):
-        create_hub_client("", ca_bundle=tmp_path / "a\0b")
+        HubDialer("", "token", ca_bundle=tmp_path / "a\0b")

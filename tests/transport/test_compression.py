@@ -1,7 +1,7 @@
 import asyncio
 import contextlib
 import random
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -129,6 +129,8 @@ def test_compressed_transfers_keep_ids_and_stored_bytes(start_network, monkeypat
 async def test_invalid_transfer_suspends_compression(direction):
     @contextlib.asynccontextmanager
     async def open_response():
+        if direction == "upload":
+            raise InvalidRequestError("Invalid upload.")
         yield Mock(status=200, get_header={"content-length": "1"}.get)
 
     async def is_transfer_compressed():
@@ -141,8 +143,8 @@ async def test_invalid_transfer_suspends_compression(direction):
                 raise UnavailableError("Invalid bytes.") from InvalidRequestError()
         return "zstd" in str(builder.header.call_args_list + builder.headers.call_args_list)
 
-    builder = Mock(build_streamed=open_response, send=AsyncMock(side_effect=InvalidRequestError("Invalid upload.")))
-    for name in ("request", "bearer_auth", "header", "headers", "streamed_read_buffer_limit", "body_stream", "build"):
+    builder = Mock(build_streamed=open_response)
+    for name in ("request", "bearer_auth", "header", "headers", "streamed_read_buffer_limit", "body_stream", "timeout"):
         getattr(builder, name).return_value = builder
     channel = HttpsChannel(builder, "https://hub", lambda: "token")
     with getattr(channel, f"_{direction}_meter").measure_transfer() as transfer:

@@ -24,7 +24,7 @@ def create_https_channel(kit):
 def create_mock_channel(**builder_methods):
     """Return a channel that opens no socket, so that it runs in simulated time."""
     builder = Mock(**builder_methods)
-    for name in ("request", "bearer_auth", "header", "streamed_read_buffer_limit"):
+    for name in ("request", "bearer_auth", "header", "timeout", "streamed_read_buffer_limit"):
         getattr(builder, name).return_value = builder
     return HttpsChannel(builder, "https://hub", lambda: "token")
 

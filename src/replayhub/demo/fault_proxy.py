@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from replayhub.names import parse_address
+from replayhub.transport.proxy_url import PROXY_LOOPBACK
 
 T = TypeVar("T")
 
@@ -47,7 +48,7 @@ class FaultProxy:
     def register_node(self, name: str, node_url: str) -> dict[str, str]:
         """Let other nodes dial `node_url`, and return the environment variables with which this node uses the proxy."""
         self.node_names_by_address[node_url.removeprefix("https://")] = name
-        return {"HTTPS_PROXY": self.get_url(name), "https_proxy": self.get_url(name), "NO_PROXY": "", "no_proxy": ""}
+        return {"HTTPS_PROXY": self.get_url(name), "NO_PROXY": PROXY_LOOPBACK}
 
     def configure_link(
         self, client_name: str, server_name: str, state: str = "open", bytes_per_second: float | None = None

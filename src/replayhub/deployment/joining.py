@@ -15,7 +15,7 @@ from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.client.ordered_changes import fetch_settings_survey, send_ordered_change
 from replayhub.config_files import load_toml, read_text, write_private_file
 from replayhub.deployment.config import NodeDirectory, SiteConfig
-from replayhub.deployment.hub_client import create_hub_client
+from replayhub.deployment.hub_client import HubDialer
 from replayhub.deployment.inventory import SiteEntry
 from replayhub.deployment.known_hubs import merge_settings
 from replayhub.deployment.provision import Network, write_site_directory
@@ -23,7 +23,6 @@ from replayhub.errors import ConfigurationError, InvalidRequestError, Unavailabl
 from replayhub.names import Name
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.store.disk import sync_path
-from replayhub.transport.client import HttpsChannel
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.access import InviteSite, JoinSite
 from replayhub.transport.messages.base import NodeUrl
@@ -116,14 +115,14 @@ def join_network(code: JoinCode, path: Path, site: SiteEntry, proxy_url: str | N
         config = load_toml(config_path, SiteConfig)
         proxy_url = proxy_url or config.proxy_url
         ca_bundle = ca_bundle or (path / config.ca_bundle if config.ca_bundle else None)
-    client = create_hub_client(code.ca_certificate, proxy_url, ca_bundle)
+    dialer = HubDialer(code.ca_certificate, code.token, proxy_url, ca_bundle)
     # The token is durable before a hub accepts it, so after an interruption the same code works again, but only here.
     pending_path = path / f"token.join-{hash_token(code.token)[:16]}"
     if not pending_path.exists():
         path.mkdir(mode=0o755, parents=True, exist_ok=True)
         write_private_file(pending_path, create_token())
     token = read_text(pending_path)
-    members = asyncio.run(HttpsChannel(client, code.hub_url, lambda: code.token).call(JoinSite(hash_token(token))))
+    members = asyncio.run(dialer.create_channel(code.hub_url).call(JoinSite(hash_token(token))))
     if is_complete:
         merge_settings(directory, members)
     else:

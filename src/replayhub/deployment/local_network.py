@@ -19,6 +19,7 @@ from replayhub.errors import ConfigurationError, ReplayHubError, UnavailableErro
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.status import GetStatus
+from replayhub.transport.proxy_url import PROXY_VARIABLES
 
 READY_TIMEOUT_SECONDS = 120.0
 STOP_TIMEOUT_SECONDS = 15.0
@@ -54,7 +55,8 @@ class LocalNode:
         return self.process is not None and self.process.poll() is None
 
     def start(self, *options: str, environment: Mapping[str, str] | None = None) -> None:
-        variables = {**os.environ, "NO_PROXY": "127.0.0.1,localhost", PARENT_PIPE_VARIABLE: "1", **(environment or {})}
+        variables = {name: value for name, value in os.environ.items() if name not in PROXY_VARIABLES}
+        variables |= {PARENT_PIPE_VARIABLE: "1", **(environment or {})}
         command = [sys.executable, "-m", "replayhub", self.role, "serve", str(self.config_path), *options]
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(

@@ -137,6 +137,6 @@ class CredentialRenewer:
             for link in links:
                 if not link.is_up:
                     return False
-                await HubDialer(self._dialer.client, token).create_channel(link.url).call(Ping())
+                await self._dialer.create_channel(link.url, token).call(Ping())
             return bool(links)
         return False

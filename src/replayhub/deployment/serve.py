@@ -20,7 +20,6 @@ from typing import Any, TypeVar
 
 import apsw
 import uvloop
-from pyreqwest.client import Client
 
 from replayhub.catalog.damaged_catalog import read_checkpointed_commit_count, read_text_value
 from replayhub.catalog.database import Database, DatabaseDamagedError, MismatchedLogError, MissingCommitsError
@@ -30,7 +29,7 @@ from replayhub.config_files import Duration, Rate, Size, load_toml, read_text
 from replayhub.deployment import renewal
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, HubConfig, NodeDirectory, NodeIdentity, SiteConfig
 from replayhub.deployment.damaged_database import DamagedDatabase
-from replayhub.deployment.hub_client import HubDialer, create_hub_client
+from replayhub.deployment.hub_client import HubDialer
 from replayhub.deployment.hub_signer import IssuerSigner
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.deployment.malloc import configure_malloc
@@ -85,7 +84,7 @@ def serve_hub(
         await hub.retention.check_configured_cap()
         return hub
 
-    process = _NodeProcess(directory, create_hub_client(read_text(directory.ca_path)), rebuild=rebuild)
+    process = _NodeProcess(directory, HubDialer(read_text(directory.ca_path), directory.load_token()), rebuild=rebuild)
     process.run(create_hub, listen or config.listen, min(len(os.sched_getaffinity(0)), MAX_HUB_TLS_THREAD_COUNT))
 
 
@@ -107,11 +106,12 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
         return Site(environment, options)
 
     ca_bundle = directory.path / config.ca_bundle if config.ca_bundle else None
+    token = directory.load_token()
     try:
-        client = create_hub_client(read_text(directory.ca_path), config.proxy_url, ca_bundle)
+        dialer = HubDialer(read_text(directory.ca_path), token, config.proxy_url, ca_bundle)
     except ConfigurationError as error:
         raise ConfigurationError(f"{config_path}: {error}") from error
-    _NodeProcess(directory, client, rebuild=rebuild).run(create_site, listen or config.listen, SITE_TLS_THREAD_COUNT)
+    _NodeProcess(directory, dialer, rebuild=rebuild).run(create_site, listen or config.listen, SITE_TLS_THREAD_COUNT)
 
 
 def _load_node(config_path: Path, config_type: type[C]) -> tuple[C, NodeDirectory, NodeIdentity]:
@@ -165,9 +165,9 @@ def _translate_disk_failures(data_path: Path) -> Iterator[None]:
 
 
 class _NodeProcess:
-    def __init__(self, directory: NodeDirectory, client: Client, *, rebuild: bool) -> None:
+    def __init__(self, directory: NodeDirectory, dialer: HubDialer, *, rebuild: bool) -> None:
         self._directory = directory
-        self._dialer = HubDialer(client, directory.load_token())
+        self._dialer = dialer
         self._data = DataDirectory(directory.data_path, rebuild=rebuild)
         self._ownership = Ownership(directory.data_path, directory.load_identity())
         self._damaged_database = DamagedDatabase(directory.data_path, self._ownership.owner)

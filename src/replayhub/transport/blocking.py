@@ -7,8 +7,6 @@ import os
 import queue
 import socket
 import ssl
-import urllib.parse
-import urllib.request
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
@@ -31,8 +29,14 @@ from replayhub.transport.messages.base import (
     get_response_type,
 )
 from replayhub.transport.messages.sync import Ping
-from replayhub.transport.proxy_url import normalize_proxy_url
-from replayhub.transport.responses import decode_error, decode_response
+from replayhub.transport.proxy_url import parse_proxy_url, resolve_proxy_url
+from replayhub.transport.responses import (
+    check_response_size,
+    check_segment_size,
+    decode_error,
+    decode_response,
+    parse_content_length,
+)
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS, KEEPALIVE_INTERVAL_SECONDS
 from replayhub.transport.upload_stalls import StallDetector
 
@@ -101,10 +105,9 @@ def _create_pool(context: ssl.SSLContext, proxy_url: str | None) -> urllib3.Pool
     if proxy_url is None:
         pool = urllib3.PoolManager(**options)
     else:
-        credentials = urllib3.util.parse_url(proxy_url).auth
-        # urllib3 encodes the text as Latin-1, which restores the percent-encoded bytes.
-        headers = urllib3.make_headers(proxy_basic_auth=credentials and urllib.parse.unquote(credentials, "latin-1"))
-        pool = urllib3.ProxyManager(proxy_url, proxy_headers=headers, **options)
+        proxy = parse_proxy_url(proxy_url)
+        headers = {"proxy-authorization": proxy.authorization} if proxy.authorization else {}
+        pool = urllib3.ProxyManager(proxy.url, proxy_headers=headers, **options)
     pool.pool_classes_by_scheme = {"https": _ConnectionPool}
     return pool
 
@@ -120,9 +123,8 @@ class BlockingChannel:
         # The hook converts subclasses of `str`, such as `numpy.str_`, and raises TypeError for other types.
         path, body = get_request_path(type(request)), msgspec.msgpack.encode(request, enc_hook=str.__str__)
         with self._open_response("POST", path, {"content-type": MSGPACK_TYPE}, body, timeout_seconds) as response:
-            return cast(
-                "R", decode_response(self.url, response.status, response.data, get_response_type(type(request)))
-            )
+            response_type = get_response_type(type(request))
+            return cast("R", decode_response(self.url, response.status, self._read_body(response), response_type))
 
     def put_segment(
         self, upload: Upload, chunks: Iterable[Chunk], timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS
@@ -148,7 +150,9 @@ class BlockingChannel:
             for offset in range(0, len(chunk), MAX_WRITE_BYTES)
         )
         with self._open_response("PUT", upload.get_path(), headers, parts, timeout_seconds) as response:
-            return cast("UploadResult", decode_response(self.url, response.status, response.data, UploadResult))
+            return cast(
+                "UploadResult", decode_response(self.url, response.status, self._read_body(response), UploadResult)
+            )
 
     @contextlib.contextmanager
     def get_segment(
@@ -157,16 +161,16 @@ class BlockingChannel:
         """Yield the size of a segment and its bytes, which the caller must verify."""
         with self._open_response("GET", SEGMENTS_PATH + segment_id, {}, None, timeout_seconds) as response:
             if response.status != 200:
-                raise decode_error(self.url, response.status, response.data)
-            yield int(response.headers["content-length"]), response.stream(DOWNLOAD_CHUNK_BYTES)
+                raise decode_error(self.url, response.status, self._read_body(response))
+            size = check_segment_size(self.url, parse_content_length(response.headers.get("content-length")))
+            yield size, response.stream(DOWNLOAD_CHUNK_BYTES)
 
-    def _get_proxy_url(self) -> str | None:
-        """An agent and its site are in one hospital, so only operators use the standard proxy variables."""
-        host = urllib.parse.urlsplit(self.url).hostname or ""
-        if self.kit.role == "agent" or host in {"127.0.0.1", "localhost"} or urllib.request.proxy_bypass(host):
-            return None
-        proxy_url = urllib.request.getproxies().get("https")
-        return proxy_url and normalize_proxy_url(proxy_url, "HTTPS_PROXY")
+    def _read_body(self, response: urllib3.BaseHTTPResponse) -> bytearray:
+        body = bytearray()
+        for chunk in response.stream(DOWNLOAD_CHUNK_BYTES):
+            body += chunk
+            check_response_size(self.url, response.status, len(body))
+        return body
 
     @contextlib.contextmanager
     def _acquire_pool(self) -> Iterator[urllib3.PoolManager]:
@@ -175,7 +179,7 @@ class BlockingChannel:
         An interrupt can stop urllib3 at any instruction, so no other request may share a lock or connection with it.
         """
         context = _get_tls_context(os.getpid(), self.kit.ca_certificate)  # A forked child needs its own connections.
-        proxy_url = self._get_proxy_url()
+        proxy_url = None if self.kit.role == "agent" else resolve_proxy_url(self.url)  # A site is in its agents' LAN.
         idle_pools = _get_idle_pools(context, proxy_url, self.url)
         try:
             pool = idle_pools.pop()

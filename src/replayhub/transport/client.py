@@ -22,6 +22,7 @@ from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, LinkMeter, d
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     SEGMENTS_PATH,
+    Empty,
     R,
     Request,
     Upload,
@@ -29,8 +30,14 @@ from replayhub.transport.messages.base import (
     get_request_path,
     get_response_type,
 )
-from replayhub.transport.proxy_url import normalize_proxy_url
-from replayhub.transport.responses import decode_error, decode_response
+from replayhub.transport.proxy_url import parse_proxy_url
+from replayhub.transport.responses import (
+    check_response_size,
+    check_segment_size,
+    decode_error,
+    decode_response,
+    parse_content_length,
+)
 from replayhub.transport.service import (
     DEFAULT_CALL_TIMEOUT_SECONDS,
     INACTIVITY_TIMEOUT_SECONDS,
@@ -49,6 +56,10 @@ MESSAGE_CHUNK_BYTES = 64 * 1024
 FAST_READ_SECONDS = 0.1
 MAX_RESPONSE_TIMEOUT_SECONDS = 960.0
 RESPONSE_DELAY_LIFETIME_SECONDS = 3600.0
+# The time that a request's total timeout leaves for its bodies. See `HttpsChannel._open_response`.
+MAX_MESSAGE_SECONDS = 600.0
+MAX_DOWNLOAD_SECONDS = 6 * 3600.0
+MIN_AVERAGE_UPLOAD_BYTES_PER_SECOND = 2e3
 
 _PROXY_REFUSAL = "the proxy refused the tunnel. Check the credentials in proxy_url, and that the hub's port is allowed"
 _UNKNOWN_ISSUER = (
@@ -64,6 +75,7 @@ _EXPLANATIONS = {  # By a part of the HTTP library's message.
     "InvalidContentType": "the server there does not use TLS. Check the hub's address and port",
     "without sending TLS close_notify": "the connection was closed before the response ended",
     "tls handshake eof": "the connection was closed during the TLS handshake",
+    "Invalid Server Name": "behind a proxy, a hub needs a host name or an IPv4 address",
     "proxy authorization required": _PROXY_REFUSAL,
     "tunnel error: unsuccessful": _PROXY_REFUSAL,
 }
@@ -83,12 +95,14 @@ def _hide_system_roots() -> Iterator[None]:
 
 @_hide_system_roots()
 def create_client(trusted_pem: str, proxy_url: str | None = None) -> Client:
-    """Trust only the CAs in `trusted_pem`. Without `proxy_url`, the standard proxy variables apply."""
-    builder = ClientBuilder()
+    """Trust only the CAs in `trusted_pem`. Proxy variables have no effect; see `resolve_proxy_url`."""
+    builder = ClientBuilder().no_proxy()
     for certificate in trusted_pem.split(ssl.PEM_HEADER)[1:]:
         builder = builder.add_root_certificate_pem((ssl.PEM_HEADER + certificate).encode())
     if proxy_url:
-        builder = builder.proxy(ProxyBuilder.all(normalize_proxy_url(proxy_url, "proxy_url")))
+        url, authorization = parse_proxy_url(proxy_url)
+        proxy = ProxyBuilder.all(url)
+        builder = builder.proxy(proxy.custom_http_auth(authorization) if authorization else proxy)
     return (
         builder.runtime_multithreaded(True)
         .https_only(True)
@@ -187,28 +201,31 @@ class HttpsChannel:
         self._upload_meter = LinkMeter()
         self._download_meter = LinkMeter()
         self._response_timeout = _ResponseTimeout()
+        self._unanswered_paths: set[str] = set()  # The latest request to each ended before its response started.
 
     async def call(self, request: Request[R], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS) -> R:
-        builder = self._build_request("POST", get_request_path(type(request)))
+        path, response_type = get_request_path(type(request)), get_response_type(type(request))
+        builder = self._build_request("POST", path)
         builder = builder.header("content-type", MSGPACK_TYPE).body_bytes(msgspec.msgpack.encode(request))
-        async with self._open_response(builder, timeout_seconds) as response:
-            chunks = self._read_chunks(response, MESSAGE_CHUNK_BYTES, timeout_seconds)
-            body = b"".join([chunk async for chunk in chunks])
-            response_type = get_response_type(type(request))
+        body_seconds = 0.0 if response_type is Empty else MAX_MESSAGE_SECONDS
+        async with self._open_response(builder, path, timeout_seconds, body_seconds) as response:
+            body = await self._read_body(response, timeout_seconds)
             return cast("R", decode_response(self._url, response.status, body, response_type))
 
     async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult:
         headers, chunks = await ENCODER.encode_body(chunks, upload.size, self._upload_meter.should_compress)
         builder = self._build_request("PUT", upload.get_path()).headers(headers)
+        total_seconds = INACTIVITY_TIMEOUT_SECONDS + upload.size / MIN_AVERAGE_UPLOAD_BYTES_PER_SECOND
+        builder = builder.timeout(timedelta(seconds=total_seconds))
         min_rate = max(MIN_UPLOAD_BYTES_PER_SECOND, self._upload_meter.min_bytes_per_second / MAX_SLOWDOWN_FACTOR)
         with self._upload_meter.measure_transfer() as transfer, _translate_client_errors(self._url):
             transfer.decoded_length = upload.size
             async with (
                 asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS) as inactivity,
                 contextlib.aclosing(_RequestBody(transfer.count_chunks(chunks), inactivity, min_rate)) as request_body,
+                builder.body_stream(request_body).build_streamed() as response,
             ):
-                response = await builder.body_stream(request_body).build().send()
-                body = await response.bytes()
+                body = await self._read_body(response, INACTIVITY_TIMEOUT_SECONDS)
             return cast("UploadResult", decode_response(self._url, response.status, body, UploadResult))
 
     @contextlib.asynccontextmanager
@@ -224,16 +241,19 @@ class HttpsChannel:
         with self._download_meter.measure_transfer() as transfer:
             async with contextlib.AsyncExitStack() as stack:
                 with self._response_timeout.measure_delay() as timeout_seconds:
-                    response = await stack.enter_async_context(self._open_response(builder, timeout_seconds))
-                chunks = self._read_chunks(response, chunk_bytes, INACTIVITY_TIMEOUT_SECONDS)
+                    opening = self._open_response(builder, SEGMENTS_PATH, timeout_seconds, MAX_DOWNLOAD_SECONDS)
+                    response = await stack.enter_async_context(opening)
                 start = offset if response.status == 206 else 0
                 if response.status != 200 and not start:
-                    raise decode_error(self._url, response.status, await anext(chunks, b""))
+                    body = await self._read_body(response, INACTIVITY_TIMEOUT_SECONDS)
+                    raise decode_error(self._url, response.status, body)
+                chunks = self._read_chunks(response, chunk_bytes, INACTIVITY_TIMEOUT_SECONDS)
                 try:
                     transfer.decoded_length, chunks = decode_body(response.get_header, transfer.count_chunks(chunks))
                 except ValueError as error:
                     raise UnreachableError(f"A proxy altered a response of {self._url}: {error}.") from error
-                yield Download(start + transfer.decoded_length, chunks, repeated_bytes=offset - start)
+                size = check_segment_size(self._url, start + transfer.decoded_length)
+                yield Download(size, chunks, repeated_bytes=offset - start)
 
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):
@@ -244,17 +264,39 @@ class HttpsChannel:
             return builder.bearer_auth(self._get_token())
 
     @contextlib.asynccontextmanager
-    async def _open_response(self, builder: RequestBuilder, timeout_seconds: float) -> AsyncIterator[Response]:
+    async def _open_response(
+        self, builder: RequestBuilder, path: str, timeout_seconds: float, body_seconds: float
+    ) -> AsyncIterator[Response]:
+        """Wait `timeout_seconds` for the start of the response.
+
+        Until then, cancellation does not end a request in pyreqwest. Only its total timeout does, which covers the
+        response's body too. So `body_seconds` are added only while the peer answers requests to `path`, and the
+        connections to a stalled peer cannot accumulate. If that interrupts a slow body, the retry has the whole time.
+        """
+        total_seconds = timeout_seconds + (0.0 if path in self._unanswered_paths else body_seconds)
+        builder = builder.timeout(timedelta(seconds=max(0.0, total_seconds)))
         async with contextlib.AsyncExitStack() as stack:
-            with _translate_client_errors(self._url):
-                async with asyncio.timeout(timeout_seconds):
-                    response = await stack.enter_async_context(builder.build_streamed())
+            try:
+                with _translate_client_errors(self._url):
+                    async with asyncio.timeout(timeout_seconds):
+                        response = await stack.enter_async_context(builder.build_streamed())
+            except (UnreachableError, asyncio.CancelledError):
+                self._unanswered_paths.add(path)
+                raise
+            self._unanswered_paths.discard(path)
             yield response
+
+    async def _read_body(self, response: Response, timeout_seconds: float) -> bytearray:
+        body = bytearray()
+        async for chunk in self._read_chunks(response, MESSAGE_CHUNK_BYTES, timeout_seconds):
+            body += chunk
+            check_response_size(self._url, response.status, len(body))
+        return body
 
     async def _read_chunks(self, response: Response, chunk_bytes: int, timeout_seconds: float) -> AsyncIterator[Chunk]:
         """Read `chunk_bytes` at first, and up to DOWNLOAD_CHUNK_BYTES at a time while the reads are fast."""
         read_bytes = chunk_bytes
-        unread_bytes = int(response.get_header("content-length") or -1)
+        unread_bytes = parse_content_length(response.get_header("content-length")) or -1
         while unread_bytes:
             start_time = get_time()
             with _translate_client_errors(self._url):

@@ -23,6 +23,7 @@ JSON_TYPE = "application/json"
 MAX_BATCH_ID_COUNT = 4096
 MAX_WAIT_SECONDS = 30.0
 MAX_TEXT_LENGTH = 500
+MAX_RETRY_AFTER_SECONDS = 60.0
 DEFAULT_REASON = "not given"
 
 SegmentIds = Annotated[list[SegmentId], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)]
@@ -72,7 +73,7 @@ class ErrorResponse(msgspec.Struct):
         if not isinstance(error_type, type) or not issubclass(error_type, errors.ReplayHubError):
             return errors.ReplayHubError(self.message)
         if issubclass(error_type, errors.UnavailableError):
-            return error_type(self.message, self.retry_after_seconds)
+            return error_type(self.message, min(MAX_RETRY_AFTER_SECONDS, max(0.0, self.retry_after_seconds)))
         return error_type(self.message)
 
 
