@@ -15,6 +15,7 @@ from replayhub.deployment.local_network import LocalNetwork
 from replayhub.deployment.provision import provision_network
 from replayhub.segment.encoding import decode_arrays
 from replayhub.transport.messages.base import SEGMENTS_PATH
+from replayhub.transport.release import RELEASE_PREFIX
 
 TASK = "benchmark"
 SITE_COUNT = 40
@@ -49,10 +50,12 @@ class Hubs(TlsStore):
         }
         network.start_nodes()
         self.process_ids = [node.process.pid for node in network.nodes.values()]
-        return self._client
+        return self.create_client(0)
 
     def create_client(self, index: int) -> HttpClient:
-        return replace(self._client, base_url=f"https://127.0.0.1:{self.base_port + index}{SEGMENTS_PATH}")
+        return replace(
+            self._client, base_url=f"https://127.0.0.1:{self.base_port + index}{RELEASE_PREFIX}{SEGMENTS_PATH}"
+        )
 
 
 @dataclass(frozen=True)

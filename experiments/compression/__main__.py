@@ -27,6 +27,7 @@ from replayhub.segment.encoding import encode_segment
 from replayhub.transport import compression
 from replayhub.transport.client import HttpsChannel, create_client
 from replayhub.transport.messages.base import SEGMENTS_PATH, Upload
+from replayhub.transport.release import RELEASE_PREFIX
 from replayhub.units import parse_size
 
 BYTES_PER_EPISODE = 6250
@@ -67,7 +68,7 @@ async def transfer_object(channel: HttpsChannel, segment_id: str, data: bytes) -
 
 def measure_transfers(client: HttpClient, create_data: Callable[[], tuple[str, bytes]], threshold: float) -> Figures:
     async def measure_after_warmup() -> Figures:
-        url = client.base_url.removesuffix(SEGMENTS_PATH)
+        url = client.base_url.removesuffix(RELEASE_PREFIX + SEGMENTS_PATH)
         channel = HttpsChannel(create_client(client.ca_certificate), url, lambda: client.tokens[0])
         await transfer_object(channel, *create_object(compression.MIN_MEASURED_BYTES))  # Measures the link.
         segment = create_data()

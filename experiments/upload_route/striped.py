@@ -60,7 +60,7 @@ async def receive_stripe(application, exchange, segment_id):
     if "transfer" not in fields:
         return await receive_segment(application, exchange, segment_id)
     stripe = msgspec.convert(fields, Stripe, strict=False)
-    is_replica = exchange.scope.path.startswith(REPLICAS_PATH)
+    is_replica = exchange.path.startswith(REPLICAS_PATH)
     upload = msgspec.convert(fields | {"id": segment_id, "size": stripe.segment_size, "is_replica": is_replica}, Upload)
     principal = application._service.authenticate(exchange.get_token())
     put_segment = functools.partial(application._service.put_segment, principal, upload)

@@ -6,13 +6,18 @@ import ssl
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from replayhub.transport.messages.base import API_PREFIX
+from replayhub.transport.release import RELEASE_PREFIX
+
 
 def open_connection(channel):
     context = ssl.create_default_context(cadata=channel.kit.ca_certificate)
     return http.client.HTTPSConnection(channel.url.removeprefix("https://"), context=context, timeout=60)
 
 
-def start_request(channel, method, path, body=None, headers=None, token=None):
+def start_request(channel, method, path, body=None, headers=None, token=None, prefix=RELEASE_PREFIX):
+    """`prefix` precedes the paths of the API. A hub's or site's token needs it."""
+    path = prefix + path if path.startswith(API_PREFIX) else path
     connection = open_connection(channel)
     connection.request(method, path, body, {"Authorization": f"Bearer {token or channel.kit.token}", **(headers or {})})
     return connection

@@ -12,6 +12,7 @@ from replayhub.names import parse_address
 from replayhub.transport import connection_limits
 from replayhub.transport.connection_limits import Connection, ConnectionLimiter, select_excess
 from replayhub.transport.descriptors import IP_MINTTL
+from replayhub.transport.release import RELEASE_PREFIX
 from tests.harness import publish_saved, wait_until
 from tests.harness.https import open_connection
 
@@ -26,7 +27,7 @@ def count_open(sockets):
 
 
 def send_ping(connection, token):
-    connection.request("POST", "/v1/ping", b"{}", {"Authorization": f"Bearer {token}"})
+    connection.request("POST", f"{RELEASE_PREFIX}/v1/ping", b"{}", {"Authorization": f"Bearer {token}"})
     response = connection.getresponse()
     response.read()
     return response.status

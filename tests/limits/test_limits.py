@@ -10,6 +10,7 @@ from replayhub import InvalidRequestError
 from replayhub.errors import OverloadedError
 from replayhub.transport import request_limits
 from replayhub.transport.messages.agent import GetReceipts
+from replayhub.transport.release import RELEASE_PREFIX
 from tests.harness import create_arrays, run_cli, wait_until
 from tests.harness.https import open_connection, send_request
 
@@ -74,7 +75,9 @@ def test_one_client_with_unfinished_messages_does_not_block_another(shared_netwo
     body = b"{}".ljust(50_000)
     with contextlib.ExitStack() as stack:
         for _ in range(4):
-            stack.enter_context(contextlib.closing(open_connection(first))).request("POST", "/v1/ping", None, headers)
+            stack.enter_context(contextlib.closing(open_connection(first))).request(
+                "POST", f"{RELEASE_PREFIX}/v1/ping", None, headers
+            )
         wait_until(lambda: send_request(first, "POST", "/v1/ping", body).status == 429)
         assert send_request(second, "POST", "/v1/ping", body).status == 200
     wait_until(lambda: send_request(first, "POST", "/v1/ping", body).status == 200)

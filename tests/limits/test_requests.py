@@ -11,6 +11,7 @@ from replayhub.catalog.records import Dot
 from replayhub.catalog.vectors import VectorSummary
 from replayhub.transport.messages import admin, agent, safety, status, sync
 from replayhub.transport.messages.base import MSGPACK_TYPE, get_request_path
+from replayhub.transport.release import RELEASE_PREFIX
 from tests.harness import publish_saved
 from tests.harness.https import open_connection
 from tests.limits.mutation import generate_mutations, mutate_bytes
@@ -50,7 +51,7 @@ def test_no_mutation_causes_an_internal_error(shared_network, role, message):
     headers = {"Authorization": f"Bearer {channel.kit.token}", "Content-Type": MSGPACK_TYPE}
     with contextlib.closing(open_connection(channel)) as connection:
         for body in bodies:
-            connection.request("POST", get_request_path(type(message)), body, headers)
+            connection.request("POST", RELEASE_PREFIX + get_request_path(type(message)), body, headers)
             response = connection.getresponse()
             assert b"Internal error" not in response.read(), body
             statuses.add(response.status)

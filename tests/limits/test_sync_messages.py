@@ -58,9 +58,9 @@ class FaultyPeer:
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
                 body = self.rfile.read(int(self.headers["content-length"]))
-                if self.path == "/v1/ping":
+                if self.path.endswith("/v1/ping"):
                     body = encode({})
-                elif self.path == "/v1/sync" and msgspec.msgpack.decode(body, type=Sync).sender:
+                elif self.path.endswith("/v1/sync") and msgspec.msgpack.decode(body, type=Sync).sender:
                     time.sleep(0.02)
                     body = encode(SyncResponse(state, peer._served_runs, is_complete=True))
                 else:

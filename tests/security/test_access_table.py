@@ -16,10 +16,11 @@ from replayhub.errors import ConflictError, PermissionDeniedError
 from replayhub.transport import application
 from replayhub.transport.messages import base
 from replayhub.transport.messages.access import RenewToken
-from replayhub.transport.messages.base import Request, Upload, get_request_path
+from replayhub.transport.messages.base import API_PREFIX, Request, Upload, get_request_path
 from replayhub.transport.messages.replication import GetSiteReport, StoreSiteReport
 from replayhub.transport.messages.status import ListSegments
 from replayhub.transport.messages.sync import Sync
+from replayhub.transport.release import RELEASE_PREFIX
 from replayhub.transport.tokens import hash_token
 from tests.harness import create_segment, wait_until
 from tests.harness.access import invite_site, read_token
@@ -64,6 +65,7 @@ def measure_access_table(network, node, extra_routes=()):
     with urllib3.PoolManager(ssl_context=ssl.create_default_context(cadata=node.channel.kit.ca_certificate)) as pool:
         for route in sorted({*routes, *NON_MESSAGE_ROUTES, *extra_routes}):
             method, path = route.format(id="0" * 64).split()
+            path = RELEASE_PREFIX + path if path.startswith(API_PREFIX) else path
             for role in ROLES:
                 headers = {"authorization": f"Bearer {tokens[role]}"} if role in tokens else {}
                 body = None if method == "GET" else b"invalid"

@@ -26,7 +26,7 @@ def test_node_answers_head_requests_after_sighup(shared_network):
 def test_refused_tokens_are_logged_at_a_bounded_rate(shared_network):
     hub = shared_network.hubs[1]
     assert not any(is_token_accepted(hub, "mistyped") for _ in range(100))
-    assert wait_until(lambda: hub.log_path.read_text().count("Refused a token from 127.0.0.1")) < 10
+    assert wait_until(lambda: hub.log_path.read_text().count("Refused a request from 127.0.0.1")) < 10
     assert "mistyped" not in hub.log_path.read_text()
 
 

@@ -35,7 +35,7 @@ class StubService:
     received_bytes = 0
 
     def authenticate(self, _token):
-        return SimpleNamespace(name="site-1")
+        return SimpleNamespace(name="site-1", role="agent")
 
     async def put_segment(self, _principal, upload, chunks):
         async for chunk in chunks:

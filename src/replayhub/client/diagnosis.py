@@ -28,6 +28,7 @@ from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, SiteStatus
 from replayhub.transport.messages.sync import Ping
+from replayhub.transport.release import MISMATCH_REMEDY
 from replayhub.units import format_age, format_count, format_duration, format_size
 
 DAY_SECONDS = 86_400
@@ -43,6 +44,7 @@ Level = Literal["ok", "warning", "error"]
 
 # A node reports why a link is down as text. The first entry with a keyword in that text gives the check and remedy.
 _CAUSES = [
+    ((MISMATCH_REMEDY.lower(),), "release", "Upgrade all hubs, then the sites, then the agents and commands."),
     (
         ("certificate", "issuer"),
         "trust",

@@ -161,7 +161,7 @@ async def _wait_until_reachable(
         try:
             await link.channel.call(Ping(), timeout_seconds)
         except ReplayHubError as error:
-            link.error = str(error)
+            link.record_error(error)
         else:
             answered.set()
 

@@ -14,6 +14,7 @@ from replayhub.errors import NotFoundError, ReplayHubError, UnavailableError, Un
 from replayhub.node.environment import Environment
 from replayhub.transport.messages.base import R, Request
 from replayhub.transport.messages.sync import DiskVersion, HubState
+from replayhub.transport.release import MISMATCH_REMEDY
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -92,10 +93,15 @@ class HubLink:
         self.last_success_time = get_time()
         self._changed.notify()
 
-    def record_failure(self, error: ReplayHubError) -> None:
-        if self.error is None:
+    def record_error(self, error: ReplayHubError) -> None:
+        """Log the first error of an outage, and a release mismatch, which usually follows the outage of an upgrade."""
+        if self.error is None or (MISMATCH_REMEDY in str(error) and MISMATCH_REMEDY not in self.error):
             logger.warning("Cannot sync with hub %s: %s", self.name, error)
-        self.is_up, self.error = False, str(error)
+        self.error = str(error)
+
+    def record_failure(self, error: ReplayHubError) -> None:
+        self.record_error(error)
+        self.is_up = False
         self.is_refusing_sync = isinstance(error, UnavailableError) and not isinstance(error, UnreachableError)
         self._changed.notify()
 

@@ -27,6 +27,7 @@ from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, decode_body
 from replayhub.transport.connection_limits import ConnectionLimiter
 from replayhub.transport.exchange import Exchange
 from replayhub.transport.messages.base import (
+    API_PREFIX,
     REPLICAS_PATH,
     SEGMENTS_PATH,
     Upload,
@@ -34,6 +35,7 @@ from replayhub.transport.messages.base import (
 )
 from replayhub.transport.messages.replication import MAX_REPORT_BYTES, StoreSiteReport
 from replayhub.transport.refusal_log import RefusalLog
+from replayhub.transport.release import RELEASE, check_caller_release
 from replayhub.transport.request_limits import MAX_MESSAGE_BYTES, RequestLimiter
 from replayhub.transport.service import Service
 
@@ -113,6 +115,7 @@ class Application:
         exchange = Exchange(scope, protocol)
         try:
             self._identify_connection(exchange)
+            self._check_release(exchange)
             await self._dispatch_request(exchange)
         except ReplayHubError as error:
             if isinstance(error, AuthenticationError):
@@ -136,8 +139,19 @@ class Application:
                 client_name = self._service.authenticate(exchange.get_token()).name
             self.connections.record_request(address, client_name)
 
+    def _check_release(self, exchange: Exchange) -> None:
+        if exchange.release != RELEASE and exchange.path.startswith(API_PREFIX):
+            try:
+                principal = self._service.authenticate(exchange.get_token())
+                check_caller_release(principal, exchange.release, exchange.scope.headers.get)
+            except AuthenticationError:
+                return  # Each route refuses the token itself.
+            except UnavailableError as error:
+                self._refusal_log.record_refusal(exchange.scope.client, error)
+                raise
+
     async def _dispatch_request(self, exchange: Exchange) -> None:
-        method, path = exchange.scope.method, exchange.scope.path
+        method, path = exchange.scope.method, exchange.path
         if method == "POST" and (request_type := self._request_types.get(path)):
             exchange.route = path.rpartition("/")[2]
             principal = self._service.authenticate(exchange.get_token())
@@ -177,7 +191,7 @@ class Application:
         fields = dict(urllib.parse.parse_qsl(exchange.scope.query_string)) | {
             "id": segment_id,
             "size": size,
-            "is_replica": exchange.scope.path.startswith(REPLICAS_PATH),
+            "is_replica": exchange.path.startswith(REPLICAS_PATH),
         }
         try:
             upload = msgspec.convert(fields, Upload, strict=False)

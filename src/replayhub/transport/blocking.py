@@ -30,6 +30,7 @@ from replayhub.transport.messages.base import (
 )
 from replayhub.transport.messages.sync import Ping
 from replayhub.transport.proxy_url import parse_proxy_url, resolve_proxy_url
+from replayhub.transport.release import RELEASE_PREFIX
 from replayhub.transport.responses import (
     check_response_size,
     check_segment_size,
@@ -200,7 +201,7 @@ class BlockingChannel:
             with self._acquire_pool() as pool:
                 response = pool.urlopen(
                     method,
-                    self.url + path,
+                    self.url + RELEASE_PREFIX + path,
                     body=body,
                     headers={"authorization": f"Bearer {self.kit.token}", "accept": MSGPACK_TYPE, **headers},
                     timeout=timeout_seconds,

@@ -31,6 +31,7 @@ from replayhub.transport.messages.base import (
     get_response_type,
 )
 from replayhub.transport.proxy_url import parse_proxy_url
+from replayhub.transport.release import RELEASE_PREFIX
 from replayhub.transport.responses import (
     check_response_size,
     check_segment_size,
@@ -258,7 +259,7 @@ class HttpsChannel:
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):
             try:
-                builder = self._client.request(method, self._url + path)
+                builder = self._client.request(method, self._url + RELEASE_PREFIX + path)
             except ValueError as error:
                 raise UnreachableError(f"{self._url} is not a valid URL: {error}.") from error
             return builder.bearer_auth(self._get_token())

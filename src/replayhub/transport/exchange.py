@@ -24,6 +24,7 @@ from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     ErrorResponse,
 )
+from replayhub.transport.release import split_release
 from replayhub.transport.request_limits import check_message_size
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS
 
@@ -38,6 +39,7 @@ class Exchange:
 
     def __init__(self, scope: Scope, protocol: Any) -> None:
         self.scope = scope
+        self.release, self.path = split_release(scope.path)
         self.route = "other"  # Never the client's own text, because each value is a time series.
         self.status = 200
         self.streamed_bytes = 0

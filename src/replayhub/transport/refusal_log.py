@@ -1,10 +1,10 @@
-"""Logs refused tokens at a bounded rate, so that an anonymous client cannot fill the log."""
+"""Logs refused tokens and releases at a bounded rate, so that an anonymous client cannot fill the log."""
 
 import logging
 import math
 
 from replayhub.concurrency import get_time
-from replayhub.errors import AuthenticationError
+from replayhub.errors import ReplayHubError
 
 logger = logging.getLogger(__name__)
 
@@ -16,10 +16,10 @@ class RefusalLog:
         self._refusal_count = 0
         self._last_log_time = -math.inf
 
-    def record_refusal(self, client_address: str, error: AuthenticationError) -> None:
+    def record_refusal(self, client_address: str, error: ReplayHubError) -> None:
         self._refusal_count += 1
         if get_time() - self._last_log_time >= LOG_INTERVAL_SECONDS:
             self._last_log_time = get_time()
             logger.warning(
-                "Refused a token from %s (%d since the start): %s", client_address, self._refusal_count, error
+                "Refused a request from %s (%d since the start): %s", client_address, self._refusal_count, error
             )

@@ -8,6 +8,7 @@ import msgspec
 from replayhub.errors import ReplayHubError, UnreachableError
 from replayhub.segment.header import MAX_SEGMENT_BYTES
 from replayhub.transport.messages.base import ErrorResponse
+from replayhub.transport.release import translate_unknown_prefix
 
 MAX_RESPONSE_BYTES = 256 * 1024 * 1024  # Far above the largest message, which has the reports of all sites.
 MAX_ERROR_BYTES = 1024 * 1024
@@ -36,7 +37,7 @@ def check_segment_size(url: str, size: int | None) -> int:
 
 def decode_error(url: str, status: int, body: Any) -> ReplayHubError:
     try:
-        return msgspec.msgpack.decode(body, type=ErrorResponse).create_exception()
+        return translate_unknown_prefix(url, msgspec.msgpack.decode(body, type=ErrorResponse).create_exception())
     except (ValueError, RecursionError):
         return UnreachableError(f"{url}, or a proxy in front of it, answered with HTTP status {status}.")
 
