@@ -11,8 +11,7 @@ import click
 
 from benchmarks.peers import node_failure, systems
 from benchmarks.rounds.analysis import Run, compute_percentile
-from benchmarks.rounds.cli import read_json
-from benchmarks.rounds.records import RecordsFile
+from benchmarks.rounds.records import read_records
 from benchmarks.rounds.replayhub_system import ReplayHubSystem
 from benchmarks.transfers.table import Figures, compare_alternately, runs_option
 
@@ -26,7 +25,7 @@ SYSTEMS = {
     "garage-mirror": systems.GarageMirrors,
     "garage-mirror-kill": node_failure.FailingGarageMirrors,
 }
-WORKLOAD = "--hubs 3 --sites 4 --agents 16 --warmup 3s --duration 12s --timeout 12s --observed-sites 0 --probe-size 1kB"
+WORKLOAD = "--loopback --hubs 3 --sites 4 --agents 16 --warmup 3s --duration 12s --timeout 12s --observed-sites 0"
 
 
 def measure_rounds(system: type, options: list[str]) -> Figures:
@@ -34,7 +33,7 @@ def measure_rounds(system: type, options: list[str]) -> Figures:
         command = [sys.executable, "-m", "benchmarks.rounds", "local", *WORKLOAD.split(), *options]
         command += ["--system", f"{system.__module__}:{system.__name__}", "--output", output_directory]
         subprocess.run(command, stdout=sys.stderr, check=False)
-        files = [read_json(path, RecordsFile) for path in Path(output_directory).iterdir()]
+        files = read_records(Path(output_directory))
     if not files:
         raise click.ClickException(f"The run of {system.__name__} failed and wrote no records.")
     if any((run := Run(files)).find_violations()):
@@ -46,13 +45,13 @@ def measure_rounds(system: type, options: list[str]) -> Figures:
 
 @click.command(context_settings={"ignore_unknown_options": True})
 @click.option("--system", "names", type=click.Choice(SYSTEMS), multiple=True, default=list(SYSTEMS))
-@click.option("--rounds-per-hour", "rates", type=int, multiple=True, default=[6000], show_default=True)
+@click.option("--segments-per-hour", "rates", type=int, multiple=True, default=[6000], show_default=True)
 @runs_option
 @click.argument("round_options", nargs=-1, type=click.UNPROCESSED)
 def main(names: tuple[str, ...], rates: tuple[int, ...], run_count: int, round_options: tuple[str, ...]) -> None:
     """Compare round turnaround. ROUND_OPTIONS go to `benchmarks.rounds local`. A void run counts as infinite."""
     measurements = {
-        f"{name} {rate}/h": partial(measure_rounds, SYSTEMS[name], [f"--rounds-per-hour={rate}", *round_options])
+        f"{name} {rate}/h": partial(measure_rounds, SYSTEMS[name], [f"--segments-per-hour={rate}", *round_options])
         for rate in rates
         for name in names
     }

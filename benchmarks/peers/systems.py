@@ -14,14 +14,16 @@ from pathlib import Path
 from typing import BinaryIO, TypeVar
 
 import click
+import safetensors.numpy
 from blake3 import blake3
 
 from benchmarks.peers.garage import Garage, GarageClient, ThreeCopyGarage
 from benchmarks.peers.seaweedfs import FilerClient, SeaweedCluster
 from benchmarks.peers.store import PEER_COUNT, download_verified, retry_call
-from benchmarks.rounds.records import Records
-from benchmarks.rounds.schedule import Plan
-from replayhub.segment.encoding import HASH_THREAD_COUNT
+from benchmarks.rounds.payloads import Columns
+from benchmarks.rounds.plan import Plan
+from benchmarks.rounds.system import Nodes
+from replayhub.segment.encoding import HASH_THREAD_COUNT, decode_arrays
 
 T = TypeVar("T")
 ListingClient = GarageClient | FilerClient
@@ -62,14 +64,18 @@ class DownloadingClient:
         self._site_directory = site_directory
         self._seen_keys: set[str] = set()
 
-    def save_payload(self, payload: memoryview, task: str) -> str:
+    def encode_payload(self, columns: Columns) -> memoryview:
+        return memoryview(safetensors.numpy.save(dict(columns)))
+
+    def save_payload(self, payload: memoryview, task: str, on_queued: Callable[[], None]) -> str:
         key = f"{time.time_ns()}.{blake3(payload, max_threads=HASH_THREAD_COUNT).hexdigest()}{self._own_suffix}"
         return self._bucket.call_with_failover(lambda client: client.prepare_upload(key, payload)())
 
-    def pull_payloads(self) -> Iterator[memoryview]:
+    def pull_payloads(self) -> Iterator[Columns]:
         keys = sorted(key for key in self.list_segment_ids() - self._seen_keys if not key.endswith(self._own_suffix))
-        yield from self._read_objects(keys)
-        self._seen_keys.update(keys)
+        for key, data in zip(keys, self._read_objects(keys), strict=True):
+            self._seen_keys.add(key)
+            yield decode_arrays(data)
 
     def list_segment_ids(self) -> set[str]:
         return self._bucket.list_keys()
@@ -86,14 +92,14 @@ class DownloadingClient:
 class MirrorClient(DownloadingClient):
     """Maps the files that the site's mirror has prefetched."""
 
-    def save_payload(self, payload: memoryview, task: str) -> str:
+    def save_payload(self, payload: memoryview, task: str, on_queued: Callable[[], None]) -> str:
         """Also add the object to the mirror, in the background, so that a site never downloads its own objects."""
 
         def write_local_copy() -> None:
             with create_mirror_file(self._site_directory / key) as file:
                 file.write(payload)
 
-        key = super().save_payload(payload, task)
+        key = super().save_payload(payload, task, on_queued)
         threading.Thread(target=write_local_copy).start()
         return key
 
@@ -141,13 +147,16 @@ class PeerSystem:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
 
+    def describe_release(self) -> str:
+        return type(self).__name__
+
     def write_configuration(self, plan_directory: Path) -> None:
         if len(self._plan.hubs) != PEER_COUNT:
             raise click.UsageError(f"A peer runs only with --hubs {PEER_COUNT}.")
         (plan_directory / SECRET_FILE_NAME).write_text(secrets.token_hex())
 
     @contextlib.contextmanager
-    def run_nodes(self, host: str, plan_directory: Path, data_directory: Path) -> Iterator[Records]:
+    def run_nodes(self, host: str, plan_directory: Path, data_directory: Path) -> Iterator[Nodes]:
         shutil.copy(plan_directory / SECRET_FILE_NAME, data_directory)
         store = self._create_store(host, data_directory)
         with store.stack:
@@ -160,7 +169,7 @@ class PeerSystem:
                     mirror.start()
                     store.stack.callback(mirror.join)
                     store.stack.callback(mirror.kill)
-            yield Records()
+            yield Nodes()
 
     def open_client(self, agent: str, site: str, data_directory: Path) -> DownloadingClient:
         return self.client_type(self._open_bucket(site, data_directory), agent, data_directory / site)

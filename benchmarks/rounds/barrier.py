@@ -1,50 +1,93 @@
-"""Agrees on the start time once every host is ready, so that a late host delays a run instead of voiding it."""
+"""Synchronizes the stages of a run. The first hub's host coordinates. Only times and stage numbers travel."""
 
 import contextlib
 import socket
+import struct
 import time
+from typing import Self
 
 import click
 
+from benchmarks.rounds.plan import Plan
 from benchmarks.rounds.probe import get_listen_address
-from benchmarks.rounds.schedule import Plan
 
-BARRIER_TIMEOUT_SECONDS = 180.0
-FIRST_PAYLOAD_SECONDS = 1.0
+START_TIMEOUT_SECONDS = 300.0
+START_DELAY_SECONDS = 1.0
 RETRY_SECONDS = 0.2
+TIME_FORMAT = struct.Struct("!d")
 
 
-def agree_on_start_time(plan: Plan, host: str, earliest_unix_time: float) -> float:
-    """Return the same Unix time on every host. The first hub's host decides it, on the port of the later probes."""
-    if host == plan.hubs[0].host:
-        return _release_hosts(plan, host, earliest_unix_time)
-    address, end_time = (plan.hubs[0].host, plan.probe_port), time.monotonic() + BARRIER_TIMEOUT_SECONDS
-    while (remaining_seconds := end_time - time.monotonic()) > 0:
-        with (
-            contextlib.suppress(OSError, ValueError),
-            socket.create_connection(address, remaining_seconds) as connection,
-            connection.makefile("rb") as reader,
-        ):
-            connection.sendall(host.encode())
-            connection.shutdown(socket.SHUT_WR)
-            return float(reader.read())
-        time.sleep(RETRY_SECONDS)
-    raise click.ClickException(f"{address[0]} did not start the run within {BARRIER_TIMEOUT_SECONDS:g} s. See its log.")
+def receive_stage(connection: socket.socket, stage: int, deadline: float) -> None:
+    """Return once the peer has sent `stage` or a later one, or has failed, or at the Unix time `deadline`."""
+    with contextlib.suppress(OSError):
+        while True:
+            connection.settimeout(max(0.001, deadline - time.time()))
+            if not (data := connection.recv(1)) or data[0] >= stage:
+                return
 
 
-def _release_hosts(plan: Plan, host: str, earliest_unix_time: float) -> float:
-    late_hosts, connections = plan.hosts - {host}, []
-    with socket.create_server(get_listen_address(host, plan.probe_port)) as server, contextlib.ExitStack() as stack:
-        server.settimeout(BARRIER_TIMEOUT_SECONDS)
-        try:
-            while late_hosts:
-                connections.append(connection := stack.enter_context(server.accept()[0]))
-                connection.settimeout(BARRIER_TIMEOUT_SECONDS)
-                with connection.makefile(errors="replace") as reader:
-                    late_hosts.discard(reader.read())
-        except TimeoutError as error:
-            raise click.ClickException(f"These hosts are not ready: {', '.join(sorted(late_hosts))}.") from error
-        start_unix_time = max(earliest_unix_time, time.time() + FIRST_PAYLOAD_SECONDS)
-        for connection in connections:
-            connection.sendall(repr(start_unix_time).encode())
-    return start_unix_time
+class Barrier:
+    def __init__(self, plan: Plan, host: str) -> None:
+        self._plan = plan
+        self._host = host
+        self._is_coordinator = host == plan.hubs[0].host
+        self._connections: list[socket.socket] = []
+        self._stage = 0
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_details: object) -> None:
+        for connection in self._connections:
+            connection.close()
+
+    def agree_on_start_time(self, earliest_unix_time: float) -> float:
+        """Return the same Unix time on every host, once all are ready. So a late host delays a run, and voids none."""
+        return self._release_hosts(earliest_unix_time) if self._is_coordinator else self._request_start_time()
+
+    def wait_for_hosts(self, deadline: float) -> None:
+        """Wait until every host that is still connected has made this call, or until the Unix time `deadline`."""
+        self._stage += 1
+        if not self._is_coordinator:
+            self._send_stage()
+        for connection in self._connections:
+            receive_stage(connection, self._stage, deadline)
+        if self._is_coordinator:
+            self._send_stage()
+
+    def _send_stage(self) -> None:
+        for connection in self._connections:
+            with contextlib.suppress(OSError):
+                connection.send(bytes([self._stage]))
+
+    def _request_start_time(self) -> float:
+        address = self._plan.hubs[0].host, self._plan.barrier_port
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while (remaining_seconds := deadline - time.monotonic()) > 0:
+            with contextlib.suppress(OSError, struct.error), contextlib.ExitStack() as stack:
+                connection = stack.enter_context(socket.create_connection(address, remaining_seconds))
+                connection.sendall(f"{self._host}\n".encode())
+                (start_unix_time,) = TIME_FORMAT.unpack(connection.recv(TIME_FORMAT.size, socket.MSG_WAITALL))
+                self._connections.append(connection)
+                stack.pop_all()
+                return start_unix_time
+            time.sleep(RETRY_SECONDS)
+        raise click.ClickException(f"{address[0]} did not start the run in {START_TIMEOUT_SECONDS:g} s. See its log.")
+
+    def _release_hosts(self, earliest_unix_time: float) -> float:
+        late_hosts = self._plan.hosts - {self._host}
+        address = get_listen_address(self._host, self._plan.barrier_port)
+        with socket.create_server(address, backlog=socket.SOMAXCONN) as server:
+            server.settimeout(START_TIMEOUT_SECONDS)
+            try:
+                while late_hosts:
+                    self._connections.append(connection := server.accept()[0])
+                    connection.settimeout(START_TIMEOUT_SECONDS)
+                    with connection.makefile(errors="replace") as reader:
+                        late_hosts.discard(reader.readline().strip())
+            except TimeoutError as error:
+                raise click.ClickException(f"These hosts are not ready: {', '.join(sorted(late_hosts))}.") from error
+        start_unix_time = max(earliest_unix_time, time.time() + START_DELAY_SECONDS)
+        for connection in self._connections:
+            connection.sendall(TIME_FORMAT.pack(start_unix_time))
+        return start_unix_time

@@ -1,72 +1,74 @@
 """The commands of `python -m benchmarks.rounds`."""
 
-import secrets
+import contextlib
+import json
+import shutil
+import signal
+import sys
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import click
 import msgspec
 
-from benchmarks.rounds.host import run_host
+from benchmarks.rounds import namespaces
+from benchmarks.rounds.analysis import group_runs
+from benchmarks.rounds.figures import collect_figures
+from benchmarks.rounds.host import check_disk_space, run_host
+from benchmarks.rounds.payloads import write_volume
+from benchmarks.rounds.plan import BYTES_PER_MEGABIT, Plan
 from benchmarks.rounds.probe import LOOPBACK_HOST
-from benchmarks.rounds.records import RecordsFile
-from benchmarks.rounds.report import print_report, print_window, render_plot
-from benchmarks.rounds.schedule import Plan, Workload, assign_nodes, create_rounds
+from benchmarks.rounds.profiles import PAYLOAD_NAMES, PROFILES, Workload, create_workload
+from benchmarks.rounds.records import RecordsFile, read_records, write_records
+from benchmarks.rounds.report import format_json, format_markdown, render_plot
+from benchmarks.rounds.schedule import create_plan
+from benchmarks.rounds.shaping import find_interface, limit_link
 from benchmarks.rounds.system import load_system
+from benchmarks.rounds.topology import describe_topology, format_topology
 from replayhub import ReplayHubError
 from replayhub.deployment.inventory import DEFAULT_BASE_PORT
 from replayhub.deployment.local_network import reserve_ports
-from replayhub.units import parse_duration, parse_size
-
-T = TypeVar("T")
+from replayhub.units import parse_duration, parse_rate, parse_size
 
 PLAN_FILE_NAME = "plan.json"
-MIN_PAYLOAD_BYTES = 32
+TOPOLOGY_FILE_NAME = "topology.json"
 COUNT = click.IntRange(min=1)
+POSITIVE = click.FloatRange(min=0, min_open=True)
 PATH = click.Path(path_type=Path, resolve_path=True)
+
+
+def parse_megabits(text: str) -> float:
+    return parse_rate(text) / BYTES_PER_MEGABIT
+
+
 WORKLOAD_OPTIONS = [
-    click.Option([flag, field], type=parser, default=default, help=description, show_default=True, metavar="VALUE")
-    for flag, field, parser, default, description in [
-        ("--system", "system", str, "benchmarks.rounds.replayhub_system:ReplayHubSystem", "MODULE:CLASS to drive."),
-        ("--hubs", "hub_count", COUNT, 6, "Number of hubs."),
-        ("--sites", "site_count", COUNT, 40, "Number of sites."),
-        ("--agents", "agent_count", COUNT, 150, "Number of agents."),
-        ("--tasks", "task_count", COUNT, 24, "Number of tasks."),
-        ("--fast-fraction", "fast_site_fraction", click.FloatRange(0, 1), 0.25, "Fraction of sites that are fast."),
-        ("--segment-size", "segment_bytes", parse_size, "40MB", "Payload of each round."),
-        ("--rounds-per-hour", "rounds_per_hour", click.FloatRange(min=1), 3000, "Rate of the whole network."),
-        ("--warmup", "warmup_seconds", parse_duration, "10s", "Load that is verified but not timed."),
-        ("--duration", "duration_seconds", parse_duration, "60s", "Timed load."),
-        ("--timeout", "timeout_seconds", parse_duration, "60s", "Limit of a round, and of the final deliveries."),
-        ("--probe-size", "probe_bytes", parse_size, "40MB", "Size of the plain TCP transfer."),
-        ("--probe-interval", "probe_interval_seconds", parse_duration, "2s", "Time between plain TCP transfers."),
-        ("--observed-sites", "observed_site_count", click.IntRange(min=0), 2, "Sites whose listing is polled."),
-        ("--hub-cache", "hub_cache_bytes", parse_size, None, "Overrides the hubs' cache size."),
-        ("--site-cache", "site_cache_bytes", parse_size, None, "Overrides the sites' cache size."),
-        ("--seed", "seed", int, 1, "Determines the schedule, but not the payloads."),
-    ]
+    click.Option(["--profile"], type=click.Choice(list(PROFILES)), default="steady", help="Sets every default below."),
+    click.Option(["--payload"], type=click.Choice(PAYLOAD_NAMES), default="random"),
+    click.Option(["--seed"], type=int, default=1, help="Draws the topology and the schedule, but not the payloads."),
+    *(
+        click.Option([flag, field], type=parser, help=description, metavar="VALUE")
+        for flag, field, parser, description in [
+            ("--topology-seed", "topology_seed", int, "Draws the regions and links instead of --seed."),
+            ("--scale", "scale", POSITIVE, "Factor for segment sizes and link rates."),
+            ("--system", "system", str, "MODULE:CLASS to drive instead of replayhub."),
+            ("--hubs", "hub_count", COUNT, "Number of hubs."),
+            ("--sites", "site_count", COUNT, "Number of sites. Agents and the hubs' egress rate follow it."),
+            ("--agents", "agent_count", COUNT, "Number of agents."),
+            ("--hub-egress", "hub_egress_megabits", parse_megabits, "Each hub's egress rate, before --scale."),
+            ("--segment-size", "segment_sizes", lambda text: (parse_size(text),), "One size, before --scale."),
+            ("--segments-per-hour", "segments_per_hour", POSITIVE, "Rate of the whole network, outside bursts."),
+            ("--warmup", "warmup_seconds", parse_duration, "Load that is verified but not timed."),
+            ("--duration", "duration_seconds", parse_duration, "Timed load."),
+            ("--timeout", "timeout_seconds", parse_duration, "Limit of a round, and of the final deliveries."),
+            ("--observed-sites", "observed_site_count", click.IntRange(min=0), "Sites whose listing is polled."),
+            ("--hub-cache", "hub_cache_bytes", parse_size, "Overrides the hubs' cache size."),
+            ("--site-cache", "site_cache_bytes", parse_size, "Overrides the sites' cache size."),
+        ]
+    ),
 ]
-
-
-def create_plan(workload: Workload, hub_hosts: list[str], site_hosts: list[str], base_port: int) -> Plan:
-    if workload.agent_count < workload.site_count:
-        raise click.UsageError(f"--agents must be at least --sites ({workload.site_count}).")
-    if min(workload.segment_bytes, workload.probe_bytes) < MIN_PAYLOAD_BYTES:
-        raise click.UsageError(f"--segment-size and --probe-size must be at least {MIN_PAYLOAD_BYTES} B.")
-    if min(workload.timeout_seconds, workload.probe_interval_seconds) <= 0:
-        raise click.UsageError("--timeout and --probe-interval must be positive.")
-    rounds = create_rounds(workload)
-    if not rounds or rounds[-1].end_time < workload.warmup_seconds:
-        raise click.UsageError("The schedule has no timed round. Increase --duration or --rounds-per-hour.")
-    return Plan(
-        run_id=secrets.token_hex(4),
-        workload=workload,
-        hubs=assign_nodes("hub", workload.hub_count, hub_hosts, base_port + 1),
-        sites=assign_nodes("site", workload.site_count, site_hosts, base_port + 1 + workload.hub_count),
-        probe_port=base_port,
-        rounds=rounds,
-    )
+JSON_OPTION = click.option("--json", "is_json", is_flag=True, help="Print JSON instead of Markdown.")
 
 
 def create_empty_directory(directory: Path) -> None:
@@ -78,93 +80,142 @@ def create_empty_directory(directory: Path) -> None:
 def write_plan(plan: Plan, plan_directory: Path) -> None:
     create_empty_directory(plan_directory)
     load_system(plan).write_configuration(plan_directory)
+    write_volume(plan.workload.payload, plan_directory)
     (plan_directory / PLAN_FILE_NAME).write_bytes(msgspec.json.encode(plan))
+    (plan_directory / TOPOLOGY_FILE_NAME).write_text(json.dumps(describe_topology(plan), indent=1))
 
 
-def write_records(file: RecordsFile, output_directory: Path) -> None:
+def record_host(
+    plan: Plan, host: str, plan_directory: Path, data_directory: Path, output_directory: Path, start_time: float = 0.0
+) -> None:
+    """Write the host's records file and its nodes' logs to `output_directory`. A failed run leaves only the logs."""
+    create_empty_directory(data_directory)
+    check_disk_space(plan, len(plan.list_nodes(host)), data_directory)
     output_directory.mkdir(parents=True, exist_ok=True)
-    (output_directory / f"{file.plan.run_id}-{file.host}.json").write_bytes(msgspec.json.encode(file))
-
-
-def read_json(path: Path, file_type: type[T]) -> T:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=file_type)
-    except msgspec.DecodeError as error:
-        raise click.ClickException(f"{path} is not a valid {file_type.__name__}: {error}.") from error
+        write_records(run_host(plan, host, plan_directory, data_directory, start_time), output_directory)
+    finally:
+        for path in data_directory.glob("*/node.log"):
+            shutil.copyfile(path, output_directory / f"{plan.run_id}-{path.parent.name}.log")
+
+
+def run_on_this_machine(workload: Workload, is_loopback: bool, output_directory: Path) -> list[RecordsFile]:
+    workload = msgspec.structs.replace(
+        workload, local_round_trip_seconds=0, remote_round_trip_seconds=0, loss_percents=(0, 0)
+    )
+    with tempfile.TemporaryDirectory(prefix="rounds-") as directory, contextlib.ExitStack() as stack:
+        plan_directory, data_directory = Path(directory, "plan"), Path(directory, "data")
+        if is_loopback:
+            base_port, reservation = reserve_ports()
+            stack.enter_context(reservation)
+            plan = create_plan(workload, [LOOPBACK_HOST], [LOOPBACK_HOST], base_port)
+            write_plan(plan, plan_directory)
+            record_host(plan, LOOPBACK_HOST, plan_directory, data_directory, output_directory)
+        else:
+            hosts = namespaces.list_addresses(workload.hub_count + workload.site_count)
+            plan = create_plan(workload, hosts[: workload.hub_count], hosts[workload.hub_count :], DEFAULT_BASE_PORT)
+            check_disk_space(plan, len(hosts), Path(directory))
+            write_plan(plan, plan_directory)
+            namespaces.run_hosts(plan, plan_directory, data_directory, output_directory)
+    return [file for path in output_directory.glob(f"{plan.run_id}-*.json.gz") for file in read_records(path)]
+
+
+def print_report(files: Sequence[RecordsFile], is_json: bool, plot_path: Path | None = None, **options: Any) -> None:
+    """Exit with status 1 if a run is void."""
+    figures = collect_figures(runs := group_runs(files), **options)
+    click.echo(format_json(figures) if is_json else format_markdown(figures))
+    if plot_path:
+        plot_path.write_text(render_plot(runs))
+    if figures["violations"]:
+        raise SystemExit(1)
 
 
 class ErrorReportingGroup(click.Group):
     def invoke(self, ctx: click.Context) -> Any:
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(128 + signal.SIGTERM))  # Stop the nodes, restore the link.
         try:
             return super().invoke(ctx)
         except (ReplayHubError, OSError) as error:
             raise click.ClickException(str(error)) from error
 
 
-@click.group(cls=ErrorReportingGroup)
+@click.group(cls=ErrorReportingGroup, context_settings={"show_default": True})
 def main() -> None:
-    """Measure p99 round turnaround: `local` on one machine; `prepare`, `host` and `report` on many."""
+    """Measure p99 round turnaround: `local` on one machine; `prepare`, `host` and `report` on many.
+
+    The release under test is the replayhub that this interpreter imports.
+    """
 
 
 @main.command("local", params=list(WORKLOAD_OPTIONS))
+@click.option("--loopback", "is_loopback", is_flag=True, help="Use no namespaces, and limit no link.")
 @click.option("--runs", "run_count", type=COUNT, default=1, help="Runs to pool, with consecutive seeds.")
-@click.option("--output", "output_directory", type=PATH, help="Directory in which to keep the records.")
-def run_locally(run_count: int, output_directory: Path | None, seed: int, **options: Any) -> None:
-    """Prepare, run and report on this machine, with the nodes' data under TMPDIR."""
+@click.option("--output", "output_directory", type=PATH, help="Directory in which to keep the records and logs.")
+@JSON_OPTION
+def run_locally(
+    is_loopback: bool, run_count: int, output_directory: Path | None, is_json: bool, seed: int, **options: Any
+) -> None:
+    """Prepare, run and report on this machine, with a network namespace for each node and its data under TMPDIR."""
     files = []
-    for run_seed in range(seed, seed + run_count):
-        base_port, reservation = reserve_ports()
-        with reservation, tempfile.TemporaryDirectory(prefix="rounds-") as directory:
-            plan_directory, data_directory = Path(directory, "plan"), Path(directory, "data")
-            plan = create_plan(Workload(seed=run_seed, **options), [LOOPBACK_HOST], [LOOPBACK_HOST], base_port)
-            write_plan(plan, plan_directory)
-            data_directory.mkdir()
-            files.append(run_host(plan, LOOPBACK_HOST, plan_directory, data_directory, None))
-        if output_directory:
-            write_records(files[-1], output_directory)
-    print_report(files)
+    with tempfile.TemporaryDirectory(prefix="rounds-records-") as default_directory:
+        for run_seed in range(seed, seed + run_count):
+            workload = create_workload(seed=run_seed, **options)
+            files += run_on_this_machine(workload, is_loopback, output_directory or Path(default_directory))
+    print_report(files, is_json)
 
 
 @main.command("prepare", params=list(WORKLOAD_OPTIONS))
 @click.argument("plan_directory", type=PATH)
 @click.option("--hub-hosts", required=True, help="Comma-separated hosts, to which hubs are assigned in rotation.")
-@click.option("--site-hosts", required=True, help="The same for sites. Agents run on their site's host.")
-@click.option("--base-port", type=click.IntRange(1, 65535), default=DEFAULT_BASE_PORT, show_default=True)
+@click.option("--site-hosts", required=True, help="The same for sites, by region. Agents run on their site's host.")
+@click.option("--base-port", type=click.IntRange(1, 65535), default=DEFAULT_BASE_PORT)
 def prepare_run(plan_directory: Path, hub_hosts: str, site_hosts: str, base_port: int, **options: Any) -> None:
-    """Write the inventory, credentials and schedule of one run to PLAN_DIRECTORY, to be copied to every host."""
-    plan = create_plan(Workload(**options), hub_hosts.split(","), site_hosts.split(","), base_port)
+    """Write one run's credentials, schedule and topology.json to PLAN_DIRECTORY, to be copied to every host."""
+    plan = create_plan(create_workload(**options), hub_hosts.split(","), site_hosts.split(","), base_port)
     write_plan(plan, plan_directory)
-    click.echo(f"Run {plan.run_id}: {len(plan.rounds)} rounds, {plan.workload.total_seconds:g} s.")
+    gigabytes = sum(segment.size for segment in plan.segments) / 1e9
+    click.echo(
+        f"Run {plan.run_id}: {len(plan.rounds)} rounds, {len(plan.segments)} segments, {gigabytes:.2f} GB, "
+        f"{plan.load_seconds:g} s of load."
+    )
+    for line in format_topology(describe_topology(plan)):
+        click.echo(line)
+    for outage in plan.outages:
+        click.echo(f"{plan.get_node(outage.node).host} kills {outage.node} at {outage.start_time:.1f} s")
 
 
 @main.command("host")
 @click.argument("plan_directory", type=PATH)
 @click.option("--name", "host", required=True, help="This host, as it was given to `prepare`.")
 @click.option("--data", "data_directory", type=PATH, required=True, help="New directory for the nodes' data.")
+@click.option("--output", "output_directory", type=PATH, required=True, help="Directory for the records and logs.")
 @click.option("--start-time", type=float, default=0.0, help="Earliest Unix time. The run also waits for all hosts.")
-@click.option("--output", "output_directory", type=PATH, required=True, help="Directory for the records file.")
-def run_on_host(
-    plan_directory: Path, host: str, data_directory: Path, start_time: float, output_directory: Path
-) -> None:
+@click.option("--limit-link", "should_limit_link", is_flag=True, help="Apply this host's link rates with tc, as root.")
+def run_on_host(plan_directory: Path, host: str, should_limit_link: bool, **options: Any) -> None:
     """Run this host's nodes and agents, and write its records file."""
-    plan = read_json(plan_directory / PLAN_FILE_NAME, Plan)
+    try:
+        plan = msgspec.json.decode((plan_directory / PLAN_FILE_NAME).read_bytes(), type=Plan)
+    except msgspec.DecodeError as error:
+        raise click.ClickException(f"{plan_directory / PLAN_FILE_NAME} is not a valid plan: {error}.") from error
     if host not in plan.hosts:
         raise click.UsageError(f"--name must be one of {', '.join(sorted(plan.hosts))}, not {host!r}.")
-    create_empty_directory(data_directory)
-    write_records(run_host(plan, host, plan_directory, data_directory, start_time), output_directory)
+    with contextlib.ExitStack() as stack:
+        if should_limit_link:
+            stack.enter_context(limit_link(find_interface(plan, host), *plan.get_link_rates(host)))
+        record_host(plan, host, plan_directory, **options)
 
 
 @main.command("report")
-@click.argument("records_files", type=PATH, nargs=-1, required=True)
-@click.option("--plot", "plot_path", type=PATH, help="SVG file to which the percentiles are written.")
+@click.argument("paths", type=PATH, nargs=-1, required=True)
+@click.option(
+    "--hub-rate",
+    type=lambda text: text if text == "measured" else parse_rate(text),
+    metavar="RATE|measured",
+    help="The hubs' egress rate in the bound and the link shares, instead of the plan's.",
+)
 @click.option("--window", "windows", type=(float, float), multiple=True, help="Start and end of a period, in seconds.")
-def report_runs(
-    records_files: tuple[Path, ...], plot_path: Path | None, windows: tuple[tuple[float, float], ...]
-) -> None:
-    """Merge the records files of one or more runs, verify them, and print the figures."""
-    files = [read_json(path, RecordsFile) for path in records_files]
-    print_report(files)
-    for window in windows:
-        print_window(files, *window)
-    if plot_path:
-        plot_path.write_text(render_plot(files))
+@click.option("--plot", "plot_path", type=PATH, help="SVG file to which the percentiles are written.")
+@JSON_OPTION
+def report_runs(paths: tuple[Path, ...], **options: Any) -> None:
+    """Verify and pool the records in PATHS, which are files or directories, and print the figures."""
+    print_report([file for path in paths for file in read_records(path)], **options)

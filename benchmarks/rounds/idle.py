@@ -11,7 +11,7 @@ from pathlib import Path
 import click
 import numpy as np
 
-from benchmarks.rounds.load import create_payload
+from benchmarks.rounds.payloads import create_random_bytes
 from replayhub import Agent
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNetwork, reserve_ports
@@ -42,7 +42,7 @@ def main(hub_count: int, segment_bytes: int, segment_count: int, interval_second
     samples: dict[str, list[float]] = defaultdict(list)
     with run_network(hub_count) as kits, Agent("writer", kits[0]) as writer, Agent("reader", kits[1]) as reader:
         for index in range(segment_count):
-            payload = np.frombuffer(create_payload(index, segment_bytes), np.uint8)
+            payload = np.frombuffer(create_random_bytes(segment_bytes), np.uint8)
             time.sleep(interval_seconds)
             start_time = time.perf_counter()
             receipt = writer.publish({"payload": payload}, "task")

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import click
 
-from benchmarks.rounds.load import create_payload
+from benchmarks.rounds.payloads import create_random_bytes
 from benchmarks.rounds.probe import measure_transfer, serve_probes
 from replayhub.deployment.inventory import DEFAULT_BASE_PORT
 from replayhub.units import parse_duration, parse_size
@@ -38,7 +38,7 @@ def receive_transfers(host: str, duration_seconds: float, port: int) -> None:
 @PORT_OPTION
 def send_transfers(hosts: tuple[str, ...], stream_count: int, repeat_count: int, size: int, port: int) -> None:
     """Send --size bytes to each of HOSTS at once, and print the time of the slowest stream."""
-    part = create_payload(0, size // stream_count)
+    part = create_random_bytes(size // stream_count)
     addresses = [(host, port) for host in hosts] * stream_count
     with ThreadPoolExecutor(len(addresses)) as executor:
         seconds = [

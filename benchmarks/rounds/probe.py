@@ -1,16 +1,11 @@
-"""The reference figure: a plain TCP transfer from a site's host to the host of its nearest hub."""
+"""Plain TCP transfers, as a reference for the rate of a link."""
 
 import contextlib
-import math
 import socket
 import socketserver
 import threading
 import time
 from collections.abc import Iterator
-
-from benchmarks.rounds.load import create_payload, record_errors
-from benchmarks.rounds.records import Records, RunClock
-from benchmarks.rounds.schedule import Plan
 
 LOOPBACK_HOST = "127.0.0.1"
 COUNT_BYTES = 8
@@ -56,18 +51,3 @@ def measure_transfer(address: tuple[str, int], payload: memoryview, timeout_seco
         if (byte_count := int.from_bytes(reader.read(COUNT_BYTES))) != len(payload):
             raise ConnectionError(f"The receiver confirmed {byte_count} of {len(payload)} bytes.")
         return time.perf_counter() - start_time
-
-
-def send_probes(plan: Plan, host: str, clock: RunClock) -> Records:
-    """Send this host's probes. The network sends one in each interval, from its sites in rotation."""
-    workload, records = plan.workload, Records()
-    payload = create_payload(0, workload.probe_bytes)
-    for index in range(math.ceil(workload.duration_seconds / workload.probe_interval_seconds)):
-        site = plan.sites[index % len(plan.sites)]
-        if site.host == host and clock.get_time() < workload.load_seconds:
-            clock.sleep_until(workload.warmup_seconds + index * workload.probe_interval_seconds)
-            address, seconds = (plan.get_nearest_hub(site).host, plan.probe_port), None
-            with record_errors(records, f"{site.name}: probe"):
-                seconds = measure_transfer(address, payload, workload.timeout_seconds)
-            records.probe_seconds.append(seconds)
-    return records

@@ -1,12 +1,17 @@
 """What each host records, and the clock that it records by."""
 
+import contextlib
+import gzip
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Literal
 
+import click
 import msgspec
 
-from benchmarks.rounds.schedule import Plan
+from benchmarks.rounds.plan import Plan
 
 
 @dataclass(frozen=True)
@@ -20,30 +25,51 @@ class RunClock:
         time.sleep(max(0.0, run_time - self.get_time()))
 
 
-class RoundRecord(msgspec.Struct):
-    index: int
+class SaveRecord(msgspec.Struct):
+    index: int  # Of the segment.
     digest: str
-    start_time: float
+    size: int  # Of the columns.
     segment_id: str | None = None
+    queued_time: float | None = None
     saved_time: float | None = None
-    pulled_time: float | None = None  # When the round's first pull was exhausted and committed.
+
+
+class PullRecord(msgspec.Struct):
+    index: int  # Of the round.
+    start_time: float
+    end_time: float | None  # When a pull was first exhausted and committed.
 
 
 class Delivery(msgspec.Struct, array_like=True, gc=False):
-    index: int
-    time: float
+    index: int  # Of the segment.
+    time: float  # When the agent had read its last byte.
     digest: str
+
+
+class Sample(msgspec.Struct, array_like=True, gc=False):
+    """The counters of one node. All except `time` and `is_on_disk` are cumulative."""
+
+    time: float
+    sent_bytes: int  # Of the host's interface.
+    received_bytes: int
+    cpu_seconds: float  # Of all threads.
+    loop_seconds: float  # CPU time of the main thread.
+    runnable_seconds: float  # For how long the main thread waited for a core.
+    agent_cpu_seconds: float
+    is_on_disk: bool  # A thread is in uninterruptible sleep.
 
 
 class Records(msgspec.Struct):
     """The observations of one process, or of several merged."""
 
-    rounds: list[RoundRecord] = []
+    saves: list[SaveRecord] = []
+    pulls: list[PullRecord] = []
     deliveries: dict[str, list[Delivery]] = {}  # By agent.
     listed_times: dict[str, dict[str, float]] = {}  # By site, then by segment ID.
-    probe_seconds: list[float | None] = []  # None for a failed transfer.
-    downloaded_bytes: dict[str, int] = {}  # By site.
-    replica_counts: dict[str, int] = {}  # By hub.
+    arrival_times: dict[str, dict[str, float]] = {}  # By site, then by segment ID: when it had the complete file.
+    replica_sizes: dict[str, dict[str, int]] = {}  # By hub, then by segment ID, at the end of the run.
+    cache_bytes: dict[str, int] = {}  # By hub, at the end of the run.
+    samples: dict[str, list[Sample]] = {}  # By node.
     violations: list[str] = []
     errors: list[str] = []  # Failed calls. They cost time, and break no promise.
 
@@ -52,10 +78,33 @@ class Records(msgspec.Struct):
             add_all = collection.update if isinstance(collection, dict) else collection.extend
             add_all(getattr(other, name))
 
+    @contextlib.contextmanager
+    def record_errors(self, operation: str) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:  # Each system has its own exception types. The report shows them all.
+            self.errors.append(f"{operation}: {error!r}")
+
 
 class RecordsFile(msgspec.Struct, kw_only=True):
-    version: Literal[1] = 1
+    version: Literal[2] = 2
     plan: Plan
     host: str
+    release: str  # Identifies the code under test.
     start_unix_time: float
     records: Records
+
+
+def write_records(file: RecordsFile, output_directory: Path) -> None:
+    output_directory.mkdir(parents=True, exist_ok=True)
+    (output_directory / f"{file.plan.run_id}-{file.host}.json.gz").write_bytes(gzip.compress(msgspec.json.encode(file)))
+
+
+def read_records(path: Path) -> list[RecordsFile]:
+    """Read the records file `path`, or every one under the directory `path`."""
+    if path.is_dir():
+        return [file for child in sorted(path.rglob("*.json.gz")) for file in read_records(child)]
+    try:
+        return [msgspec.json.decode(gzip.decompress(path.read_bytes()), type=RecordsFile)]
+    except (msgspec.DecodeError, gzip.BadGzipFile, EOFError) as error:
+        raise click.ClickException(f"{path} is not a valid records file: {error}.") from error

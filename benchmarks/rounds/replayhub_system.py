@@ -1,53 +1,100 @@
-"""replayhub as the system under test, with its default configuration."""
+"""replayhub as the system under test, with its default configuration.
+
+The release under test is the one that the interpreter imports. So this package uses only what 0.2.0 has too.
+"""
 
 import contextlib
+import os
+import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
-import numpy as np
+from blake3 import blake3
 
-from benchmarks.rounds.records import Records
-from benchmarks.rounds.schedule import Plan
-from replayhub import Agent, ReplayHubError
+import replayhub
+from benchmarks.rounds.payloads import Columns
+from benchmarks.rounds.plan import Plan
+from benchmarks.rounds.system import Nodes
 from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import HubEntry, Inventory, SiteEntry
 from replayhub.deployment.local_network import LocalNetwork
 from replayhub.deployment.provision import ADMIN_KIT_NAME, provision_network
 from replayhub.store.data_directory import initialize_data_directory
-from replayhub.transport.messages.status import GetStatus, SiteStatus
 
 NETWORK_DIRECTORY_NAME = "network"
+SEGMENT_ID_PATTERN = re.compile("[0-9a-f]{64}")
 
 
 class ReplayHubClient:
     def __init__(self, name: str, kit_path: Path, timeout_seconds: float) -> None:
-        self._agent = Agent(name, kit_path, timeout=timeout_seconds)
+        self._agent = replayhub.Agent(name, kit_path, timeout=timeout_seconds)
         self._timeout_seconds = timeout_seconds
 
-    def save_payload(self, payload: memoryview, task: str) -> str:
-        receipt = self._agent.publish({"payload": np.frombuffer(payload, np.uint8)}, task)
+    def encode_payload(self, columns: Columns) -> Columns:
+        return columns
+
+    def save_payload(self, payload: Columns, task: str, on_queued: Callable[[], None]) -> str:
+        receipt = self._agent.publish(payload, task)
+        on_queued()
         receipt.wait(self._timeout_seconds)
         return receipt.segment_id
 
-    def pull_payloads(self) -> Iterator[memoryview]:
-        for segment in self._agent.pull():
-            yield segment.arrays["payload"].data
+    def pull_payloads(self) -> Iterator[Columns]:
+        for segment in (segments := self._agent.pull()):
+            yield segment.arrays
         self._agent.commit()
+        if segments.pending_count:
+            raise TimeoutError(f"The pull ended with pending_count={segments.pending_count}.")
 
     def list_segment_ids(self) -> set[str]:
         return {entry.id for entry in self._agent.list_available()}
+
+
+def list_segment_files(volume_path: Path) -> dict[str, Path]:
+    """List the shards of a volume, as docs/formats.md describes them."""
+    shards = [entry.path for entry in os.scandir(volume_path) if len(entry.name) == 2]
+    entries = (entry for shard in shards for entry in os.scandir(shard))
+    return {match[0]: Path(entry) for entry in entries if (match := SEGMENT_ID_PATTERN.match(entry.name))}
+
+
+class ReplayHubNodes(Nodes):
+    def __init__(self, network: LocalNetwork) -> None:
+        super().__init__()
+        self._nodes = network.nodes
+
+    def get_process_id(self, name: str) -> int | None:
+        process = self._nodes[name].process
+        return process.pid if process and process.poll() is None else None
+
+    def kill_node(self, name: str) -> None:
+        self._nodes[name].kill()
+
+    def start_node(self, name: str) -> None:
+        self._nodes[name].start()
+
+    def list_replica_files(self, hub: str) -> dict[str, Path]:
+        return list_segment_files(NodeDirectory(self._nodes[hub].directory).data_path / "segments")
+
+    def list_cache_files(self, name: str) -> dict[str, Path]:
+        return list_segment_files(NodeDirectory(self._nodes[name].directory).data_path / "cache")
 
 
 class ReplayHubSystem:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
 
+    def describe_release(self) -> str:
+        """A version number would not distinguish two commits."""
+        paths = sorted(Path(replayhub.__file__).parent.rglob("*.py"))
+        source_hash = blake3(b"".join(map(Path.read_bytes, paths))).hexdigest(4)
+        return f"replayhub with source hash {source_hash}"
+
     def write_configuration(self, plan_directory: Path) -> None:
         plan, network_directory = self._plan, plan_directory / NETWORK_DIRECTORY_NAME
         hubs = [HubEntry(name=hub.name, address=f"{hub.host}:{hub.port}") for hub in plan.hubs]
         sites = [
-            SiteEntry(name=site.name, address=f"127.0.0.1:{site.port}", preferred_hub=plan.get_nearest_hub(site).name)
+            SiteEntry(name=site.name, address=f"127.0.0.1:{site.port}", preferred_hub=site.home_hub)
             for site in plan.sites
         ]
         provision_network(network_directory, Inventory(hubs, sites))
@@ -58,31 +105,15 @@ class ReplayHubSystem:
             shutil.rmtree(NodeDirectory(network_directory / node.name).data_path)
 
     @contextlib.contextmanager
-    def run_nodes(self, host: str, plan_directory: Path, data_directory: Path) -> Iterator[Records]:
+    def run_nodes(self, host: str, plan_directory: Path, data_directory: Path) -> Iterator[Nodes]:
         network_directory = plan_directory / NETWORK_DIRECTORY_NAME
         shutil.copy(network_directory / ADMIN_KIT_NAME, data_directory)
-        for node in (*self._plan.hubs, *self._plan.sites):
-            if node.host == host:
-                shutil.copytree(network_directory / node.name, data_directory / node.name)
-                initialize_data_directory(NodeDirectory(data_directory / node.name).data_path)
+        for node in self._plan.list_nodes(host):
+            shutil.copytree(network_directory / node.name, data_directory / node.name)
+            initialize_data_directory(NodeDirectory(data_directory / node.name).data_path)
         with LocalNetwork(data_directory) as network:
             network.start_nodes()
-            records = Records()
-            yield records
-            record_counters(network, records)
+            yield ReplayHubNodes(network)
 
     def open_client(self, agent: str, site: str, data_directory: Path) -> ReplayHubClient:
         return ReplayHubClient(agent, data_directory / site / "agent.toml", self._plan.workload.timeout_seconds)
-
-
-def record_counters(network: LocalNetwork, records: Records) -> None:
-    for name, node in network.nodes.items():
-        try:
-            status = node.create_channel().call(GetStatus())
-        except ReplayHubError as error:
-            records.errors.append(f"{name}: status: {error!r}")
-            continue
-        if isinstance(status, SiteStatus):
-            records.downloaded_bytes[name] = status.downloaded_bytes
-        else:
-            records.replica_counts[name] = status.replica_count

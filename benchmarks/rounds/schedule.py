@@ -1,99 +1,201 @@
-"""The workload, and the fixed schedule that its seed determines."""
+"""Draws the topology, the phases, the outages and the rounds of a run from its seed."""
 
 import itertools
+import math
 import random
-from typing import Literal
+import secrets
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
-import msgspec
+import click
+
+from benchmarks.rounds.plan import BYTES_PER_MEGABIT, WARMUP_PHASE, Node, Outage, Phase, Plan, Round, Segment
+from benchmarks.rounds.profiles import Workload
 
 FAST_RATE_FACTOR = 4
 JITTER_PERIOD_FRACTION = 0.2
+TWO_SEGMENT_PROBABILITY = 0.15
+MIN_GAP_PERIOD_FRACTION = 1 / 3  # Of the mean period of an agent: 60 s at full size.
+RESTART_SECONDS = 3.0  # From a site's restart to the next round of its agents.
 
 
-class Workload(msgspec.Struct, frozen=True, kw_only=True):
-    system: str
-    hub_count: int
-    site_count: int
-    agent_count: int
-    task_count: int
-    fast_site_fraction: float
-    segment_bytes: int
-    rounds_per_hour: float
-    warmup_seconds: float
-    duration_seconds: float
-    timeout_seconds: float
-    probe_bytes: int
-    probe_interval_seconds: float
-    observed_site_count: int
-    seed: int
-    hub_cache_bytes: int | None = None
-    site_cache_bytes: int | None = None
-
-    @property
-    def load_seconds(self) -> float:
-        return self.warmup_seconds + self.duration_seconds
-
-    @property
-    def total_seconds(self) -> float:
-        return self.load_seconds + self.timeout_seconds
-
-
-class Node(msgspec.Struct, frozen=True):
-    name: str
-    host: str
-    port: int
-
-
-class Round(msgspec.Struct, frozen=True):
-    index: int  # Also identifies the one segment that the round publishes.
-    end_time: float  # Like every time in a plan or a record, in seconds since the start of the run.
+class RoundDraw(NamedTuple):
+    end_time: float
     agent: str
-    site: str
-    is_fast: bool
-    task: str
-
-
-class Plan(msgspec.Struct, kw_only=True):
-    version: Literal[1] = 1
-    run_id: str
-    workload: Workload
-    hubs: list[Node]
-    sites: list[Node]
-    probe_port: int
-    rounds: list[Round]
-
-    @property
-    def hosts(self) -> set[str]:
-        return {node.host for node in (*self.hubs, *self.sites)}
-
-    def get_nearest_hub(self, site: Node) -> Node:
-        return self.hubs[self.sites.index(site) % len(self.hubs)]
-
-
-def assign_nodes(role: str, node_count: int, hosts: list[str], first_port: int) -> list[Node]:
-    return [Node(f"{role}-{index + 1}", hosts[index % len(hosts)], first_port + index) for index in range(node_count)]
+    segment_count: int
 
 
 def draw_zipf(generator: random.Random, value_count: int) -> int:
     return generator.choices(range(value_count), [1 / (rank + 1) for rank in range(value_count)])[0]
 
 
-def create_rounds(workload: Workload) -> list[Round]:
-    """Return all rounds by end time. Each site has one agent; further agents, and tasks, follow Zipf's law."""
-    generator, site_count = random.Random(workload.seed), workload.site_count
-    agent_sites = list(range(site_count))
-    agent_sites += [draw_zipf(generator, site_count) for _ in range(workload.agent_count - site_count)]
-    fast_sites = set(generator.sample(range(site_count), round(site_count * workload.fast_site_fraction)))
-    weights = [FAST_RATE_FACTOR if site in fast_sites else 1 for site in agent_sites]
-    slow_period = 3600 * sum(weights) / workload.rounds_per_hour
-    rows = []
-    for agent, (site, weight) in enumerate(zip(agent_sites, weights, strict=True)):
-        period, phase = slow_period / weight, generator.random()
+def draw_region_indexes(workload: Workload, generator: random.Random) -> list[int]:
+    """Return each site's region, in ascending order. Every region has a site, and the first has the most."""
+    count, skew = workload.region_count, workload.region_skew
+    weights = [1 + (skew - 1) * index / max(1, count - 1) for index in range(count)]
+    weights = sorted((weight * generator.uniform(0.8, 1.2) if skew > 1 else 1 for weight in weights), reverse=True)
+    site_counts = [1] * count
+    for _ in range(workload.site_count - count):
+        site_counts[max(range(count), key=lambda index: weights[index] / (site_counts[index] + 0.5))] += 1
+    return [index for index, site_count in enumerate(site_counts) for _ in range(site_count)]
+
+
+def draw_nodes(
+    workload: Workload, hub_hosts: Sequence[str], site_hosts: Sequence[str], first_port: int
+) -> tuple[list[Node], list[Node]]:
+    seed = workload.seed if workload.topology_seed is None else workload.topology_seed
+    generator, unit = random.Random(f"topology/{seed}"), BYTES_PER_MEGABIT * workload.scale
+    hubs = [
+        Node(
+            name=f"hub-{index + 1}",
+            host=hub_hosts[index % len(hub_hosts)],
+            port=first_port + index,
+            region=f"region-{index % workload.region_count + 1}",
+            egress_rate=workload.hub_egress_megabits * unit,
+            ingress_rate=workload.hub_ingress_megabits * unit,
+        )
+        for index in range(workload.hub_count)
+    ]
+    # A systematic sample keeps the proportions of the link rates at any site count.
+    offset, step = generator.random(), len(workload.site_megabits) / workload.site_count
+    megabits = [workload.site_megabits[int((index + offset) * step)] for index in range(workload.site_count)]
+    generator.shuffle(megabits)
+    sites = []
+    for index, region_index in enumerate(draw_region_indexes(workload, generator)):
+        region_hubs = hubs[region_index :: workload.region_count]
+        site = Node(
+            name=f"site-{index + 1}",
+            host=site_hosts[index % len(site_hosts)],
+            port=first_port + len(hubs) + index,
+            region=region_hubs[0].region,
+            egress_rate=megabits[index] * unit,
+            ingress_rate=megabits[index] * unit,
+            loss_percent=round(generator.uniform(*workload.loss_percents), 3),
+            home_hub=region_hubs[index % len(region_hubs)].name,
+        )
+        sites.append(site)
+    return hubs, sites
+
+
+def draw_phases(workload: Workload, generator: random.Random) -> list[Phase]:
+    if workload.has_bursts:
+        first, second = (generator.uniform(-1, 1) / 30 + start for start in (4 / 15, 10 / 15))
+        starts = {"steady": 0, "burst": first, "after_burst": first + generator.uniform(0.18, 0.22)}
+        starts |= {"hub_loss": second, "after_loss": second + generator.uniform(0.18, 0.22)}
+    else:
+        starts = {"steady": 0, "return": 0.8} if workload.returning_site_fraction else {"steady": 0}
+    times = [workload.warmup_seconds + fraction * workload.duration_seconds for fraction in (*starts.values(), 1)]
+    phases = [
+        Phase(name, start_time, end_time, generator.uniform(2.8, 3.2) if name in {"burst", "hub_loss"} else 1.0)
+        for name, (start_time, end_time) in zip(starts, itertools.pairwise(times), strict=True)
+    ]
+    return [Phase(WARMUP_PHASE, 0, times[0]), *phases] if times[0] else phases
+
+
+def draw_outages(
+    workload: Workload, hubs: list[Node], sites: list[Node], phases: list[Phase], generator: random.Random
+) -> list[Outage]:
+    outages = [Outage(hub.name, 0) for hub in generator.sample(hubs, workload.down_hub_count)]
+    for phase in phases:
+        if phase.name == "hub_loss":
+            ((busiest_hub, _),) = Counter(site.home_hub for site in sites).most_common(1)
+            outages.append(Outage(busiest_hub, phase.start_time + (phase.end_time - phase.start_time) / 3))
+        elif phase.name == "return":
+            returning_sites = generator.sample(sites, math.ceil(len(sites) * workload.returning_site_fraction))
+            outages += [Outage(site.name, 0, phase.start_time) for site in returning_sites]
+    return outages
+
+
+def draw_periodic_rounds(
+    workload: Workload, weights: dict[str, int], load_seconds: float, generator: random.Random
+) -> Iterator[RoundDraw]:
+    slow_period = 3600 * sum(weights.values()) / workload.segments_per_hour
+    for agent, weight in weights.items():
+        offset = generator.random()
         for number in itertools.count():
             # Without jitter, the same agents would coincide in every period.
-            end_time = period * (number + phase + generator.uniform(0, JITTER_PERIOD_FRACTION))
-            if end_time >= workload.load_seconds:
+            end_time = slow_period / weight * (number + offset + generator.uniform(0, JITTER_PERIOD_FRACTION))
+            if end_time >= load_seconds:
                 break
-            task = f"task-{draw_zipf(generator, workload.task_count) + 1}"
-            rows.append((end_time, f"agent-{agent + 1}", f"site-{site + 1}", site in fast_sites, task))
-    return [Round(index, *row) for index, row in enumerate(sorted(rows))]
+            yield RoundDraw(end_time, agent, 1)
+
+
+def draw_random_rounds(
+    workload: Workload, weights: dict[str, int], phases: list[Phase], generator: random.Random
+) -> Iterator[RoundDraw]:
+    """Draw uniform end times in each phase. An agent's rounds keep a minimum gap, unless no agent has one free."""
+    min_gap_seconds = MIN_GAP_PERIOD_FRACTION * len(weights) * 3600 / workload.segments_per_hour
+    end_times: dict[str, list[float]] = defaultdict(list)
+    for phase in phases:
+        hours = (phase.end_time - phase.start_time) / 3600
+        remaining_count = round(hours * phase.rate_factor * workload.segments_per_hour)
+        while remaining_count:
+            end_time = generator.uniform(phase.start_time, phase.end_time)
+            agents = [name for name in weights if all(abs(end_time - t) >= min_gap_seconds for t in end_times[name])]
+            agents = agents or list(weights)
+            (agent,) = generator.choices(agents, [weights[name] for name in agents])
+            end_times[agent].append(end_time)
+            segment_count = min(remaining_count, 1 + (generator.random() < TWO_SEGMENT_PROBABILITY))
+            remaining_count -= segment_count
+            yield RoundDraw(end_time, agent, segment_count)
+
+
+def postpone_rounds(draws: list[RoundDraw], agent_sites: dict[str, str], outages: list[Outage]) -> list[RoundDraw]:
+    """Replace an agent's rounds during its site's outage with one round after the restart."""
+    restart_times = {outage.node: outage.end_time + RESTART_SECONDS for outage in outages if outage.end_time}
+    kept = [draw for draw in draws if draw.end_time >= restart_times.get(agent_sites[draw.agent], 0)]
+    return kept + [
+        RoundDraw(restart_times[site], agent, 1) for agent, site in agent_sites.items() if site in restart_times
+    ]
+
+
+def validate_workload(workload: Workload) -> None:
+    if workload.agent_count < workload.site_count:
+        raise click.UsageError(f"--agents must be at least --sites ({workload.site_count}).")
+    if workload.hub_count < (min_hub_count := 2 + workload.down_hub_count + workload.has_bursts):
+        raise click.UsageError(f"--hubs must be at least {min_hub_count} for the profile {workload.profile}.")
+    if min(workload.timeout_seconds, workload.duration_seconds) <= 0:
+        raise click.UsageError("--timeout and --duration must be positive.")
+
+
+def create_plan(workload: Workload, hub_hosts: Sequence[str], site_hosts: Sequence[str], base_port: int) -> Plan:
+    validate_workload(workload)
+    generator = random.Random(f"load/{workload.seed}")
+    hubs, sites = draw_nodes(workload, hub_hosts, site_hosts, base_port + 1)
+    phases = draw_phases(workload, generator)
+    outages = draw_outages(workload, hubs, sites, phases, generator)
+
+    agents_per_site, extra_count = divmod(workload.agent_count, len(sites))
+    homes = sorted(sites * agents_per_site + generator.sample(sites, extra_count), key=sites.index)
+    agent_sites = {f"agent-{index + 1}": site.name for index, site in enumerate(homes)}
+    fast_sites = {site.name for site in generator.sample(sites, round(len(sites) * workload.fast_site_fraction))}
+    weights = {agent: FAST_RATE_FACTOR if site in fast_sites else 1 for agent, site in agent_sites.items()}
+    if workload.has_bursts:
+        draws = list(draw_random_rounds(workload, weights, phases, generator))
+    else:
+        draws = list(draw_periodic_rounds(workload, weights, phases[-1].end_time, generator))
+
+    rounds: list[Round] = []
+    segments: list[Segment] = []
+    for index, (end_time, agent, segment_count) in enumerate(sorted(postpone_rounds(draws, agent_sites, outages))):
+        phase = next(phase for phase in reversed(phases) if phase.start_time <= end_time)
+        segment_indexes = tuple(range(len(segments), len(segments) + segment_count))
+        rounds.append(Round(index, end_time, agent, agent_sites[agent], phase.name, segment_indexes))
+        for segment_index in segment_indexes:
+            task, size = draw_zipf(generator, workload.task_count), generator.choice(workload.segment_sizes)
+            segments.append(Segment(segment_index, index, f"task-{task + 1}", round(size * workload.scale)))
+    if all(entry.phase == WARMUP_PHASE for entry in rounds):
+        raise click.UsageError("The schedule has no timed round. Increase --duration or --segments-per-hour.")
+    return Plan(
+        run_id=secrets.token_hex(4),
+        workload=workload,
+        barrier_port=base_port,
+        hubs=hubs,
+        sites=sites,
+        agent_sites=agent_sites,
+        phases=phases,
+        outages=outages,
+        rounds=rounds,
+        segments=segments,
+    )

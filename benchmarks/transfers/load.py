@@ -16,7 +16,7 @@ from pyreqwest.exceptions import PyreqwestError
 
 from benchmarks.peers.hubs import TASK
 from benchmarks.peers.store import RETRY_SECONDS, TIMEOUT_SECONDS, StoreClient, download_verified, retry_call
-from benchmarks.rounds.load import create_payload
+from benchmarks.rounds.payloads import create_random_bytes
 from replayhub.segment.encoding import encode_segment
 
 CONTEXT = multiprocessing.get_context("forkserver")
@@ -46,7 +46,7 @@ class ClientResult:
 
 def create_object(size: int) -> tuple[str, bytes]:
     """Return the ID and the bytes of a segment with `size` new random bytes."""
-    segment = encode_segment({"payload": np.frombuffer(create_payload(0, size), np.uint8)}, TASK)
+    segment = encode_segment({"payload": np.frombuffer(create_random_bytes(size), np.uint8)}, TASK)
     return segment.id, b"".join(segment.buffers)
 
 

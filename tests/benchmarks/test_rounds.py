@@ -1,162 +1,193 @@
+import contextlib
+import json
 import math
+import shutil
 import subprocess
 import sys
 import time
-import zlib
+import weakref
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-import click
+import numpy as np
 import pytest
-from msgspec.structs import replace
+import pyzstd
 
-from benchmarks.rounds.analysis import Run, compute_percentile
-from benchmarks.rounds.barrier import agree_on_start_time
-from benchmarks.rounds.cli import WORKLOAD_OPTIONS, create_plan, write_plan
-from benchmarks.rounds.load import create_payload
-from benchmarks.rounds.records import Delivery, Records, RecordsFile, RoundRecord
-from benchmarks.rounds.report import print_report, print_window
-from benchmarks.rounds.schedule import Round, Workload, create_rounds
+from benchmarks.rounds.analysis import Run
+from benchmarks.rounds.barrier import Barrier
+from benchmarks.rounds.cli import write_plan
+from benchmarks.rounds.load import AgentLoad
+from benchmarks.rounds.payloads import compute_digest, create_columns, get_segment_index, write_volume
+from benchmarks.rounds.profiles import PROFILES, create_workload
+from benchmarks.rounds.records import RunClock, read_records
+from benchmarks.rounds.schedule import create_plan
 from replayhub.deployment.local_network import reserve_ports
 
 
-def create_workload(**overrides):
-    defaults = click.Command("defaults", params=WORKLOAD_OPTIONS).make_context("defaults", []).params
-    return Workload(**defaults | overrides)
+def draw_plan(profile="steady", **overrides):
+    return create_plan(create_workload(profile, **overrides), ["127.0.0.1"], ["127.0.0.1"], 7400)
 
 
-def run_command(*arguments):
-    command = [sys.executable, "-m", "benchmarks.rounds", *arguments]
+def run_command(*arguments, prefix=()):
+    command = [*prefix, sys.executable, "-m", "benchmarks.rounds", *arguments]
     return subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True)
 
 
-@pytest.fixture
-def file():
-    """The reader's round ends at 20 s. Segment 0 was saved 5 s before that, and segment 1 only 4 s before."""
-    plan = create_plan(create_workload(hub_count=2, site_count=2), ["127.0.0.1"], ["127.0.0.1"], 7400)
-    plan.rounds = [
-        Round(0, 9, "writer", "site-1", True, "task-1"),
-        Round(1, 14, "writer", "site-1", True, "task-1"),
-        Round(2, 20, "reader", "site-2", False, "task-1"),
-    ]
-    records = Records(
-        rounds=[
-            RoundRecord(0, "a", start_time=9, saved_time=15, pulled_time=9),
-            RoundRecord(1, "b", start_time=15, saved_time=16, pulled_time=15),
-            RoundRecord(2, "c", start_time=20, saved_time=21, pulled_time=20),
-        ],
-        deliveries={"reader": [Delivery(0, 23, "a"), Delivery(1, 30, "b")], "writer": [Delivery(2, 30, "c")]},
-        replica_counts={"hub-1": 3, "hub-2": 3},
-    )
-    return RecordsFile(plan=plan, host="127.0.0.1", start_unix_time=0, records=records)
+@pytest.mark.parametrize("profile", PROFILES)
+def test_seed_determines_schedule(profile):
+    first, same, other = (draw_plan(profile, seed=seed) for seed in (1, 1, 2))
+    assert (first.sites, first.rounds, first.segments) == (same.sites, same.rounds, same.segments)
+    assert first.rounds != other.rounds
 
 
-def test_seed_determines_schedule():
-    assert create_rounds(create_workload()) == create_rounds(create_workload())
-    assert create_rounds(create_workload()) != create_rounds(create_workload(seed=2))
+def test_seed_draws_regions_links_and_bursts_unless_the_topology_has_its_own_seed():
+    plans = [draw_plan("peak", seed=seed) for seed in range(4)]
+    for describe_shape in (
+        lambda plan: [site.region for site in plan.sites],
+        lambda plan: [site.ingress_rate for site in plan.sites],
+        lambda plan: plan.phases,
+    ):
+        assert len({tuple(describe_shape(plan)) for plan in plans}) > 2
+    assert draw_plan("peak", seed=1, topology_seed=2).sites == plans[2].sites
 
 
-def test_schedule_has_requested_rate_and_skew():
-    rounds = create_rounds(create_workload(warmup_seconds=0, duration_seconds=36_000))
-    fast_counts = Counter(entry.agent for entry in rounds if entry.is_fast)
-    slow_counts = Counter(entry.agent for entry in rounds if not entry.is_fast)
-    assert len(rounds) == pytest.approx(30_000, rel=0.01)
-    assert len(fast_counts) + len(slow_counts) == 150
-    assert max(fast_counts.values()) / max(slow_counts.values()) == pytest.approx(4, rel=0.03)
-    for field in ("site", "task"):
-        counts = Counter(getattr(entry, field) for entry in rounds).values()
-        assert max(counts) > 10 * min(counts)
+def test_steady_has_requested_rate_and_skew():
+    plan = draw_plan(warmup_seconds=0, duration_seconds=36_000)
+    round_counts = Counter(entry.agent for entry in plan.rounds).values()
+    task_counts = Counter(segment.task for segment in plan.segments).values()
+    assert len(plan.rounds) == pytest.approx(30_000, rel=0.01)
+    assert len(round_counts) == 150
+    assert max(round_counts) / min(round_counts) == pytest.approx(4, rel=0.03)
+    assert max(task_counts) > 10 * min(task_counts)
 
 
-def test_payloads_are_new_and_incompressible():
-    payload = create_payload(7, 100_001)
-    assert len(payload) == 100_001
-    assert payload != create_payload(7, 100_001)
-    assert len(zlib.compress(payload)) >= len(payload)
+@pytest.mark.parametrize("seed", range(3))
+def test_peak_kills_the_busiest_hub_in_the_second_burst(seed):
+    plan = draw_plan("peak", seed=seed)
+    (outage,), site_counts = plan.outages, Counter(site.home_hub for site in plan.sites)
+    segment_counts = Counter(plan.get_round(segment.index).phase for segment in plan.segments)
+    rates = [segment_counts[phase.name] / (phase.end_time - phase.start_time) * 1.2 for phase in plan.phases]
+    assert rates == pytest.approx([1, 3, 1, 3, 1], rel=0.1)
+    assert plan.phases[3].start_time < outage.start_time < plan.phases[3].end_time
+    assert site_counts[outage.node] == max(site_counts.values()) > 2 * min(site_counts.values())
 
 
-@pytest.mark.parametrize(("infinite_count", "expected"), [(10, 1), (11, math.inf)])
-def test_p99_counts_unfinished_rounds(infinite_count, expected):
-    assert compute_percentile([math.inf] * infinite_count + [1] * (1000 - infinite_count), 99) == expected
+def test_returning_sites_have_a_backlog_of_thousands_and_no_round_while_down():
+    plan = draw_plan("small")
+    assert len(plan.outages) == 4
+    assert not any(plan.is_down(entry.site, entry.end_time) for entry in plan.rounds)
+    assert sum(entry.end_time < plan.outages[0].end_time for entry in plan.rounds) > 2000
 
 
-def test_turnaround_starts_at_scheduled_end_and_requires_segments_saved_five_seconds_earlier(file):
-    assert list(Run([file]).compute_turnarounds()) == [(20, False, 1, 3), (14, True, 2, 0)]
+def test_scaled_plan_keeps_transfer_times_and_hub_utilization():
+    def compute_ratios(plan):
+        size, copy_count = plan.segments[0].size, len(plan.nodes) - 1
+        return size / plan.sites[0].ingress_rate, copy_count * size / sum(hub.egress_rate for hub in plan.hubs)
 
-
-@pytest.mark.parametrize(("saved_time", "handed_time"), [(None, 23), (81, 23), (21, 81)])
-def test_unfinished_round_is_infinite(file, saved_time, handed_time):
-    file.records.rounds[2].saved_time = saved_time
-    file.records.deliveries["reader"][0].time = handed_time
-    assert next(Run([file]).compute_turnarounds()).total_seconds == math.inf
+    scaled_plan = draw_plan(scale=0.01, site_count=8, hub_count=3)
+    assert (scaled_plan.segments[0].size, len(scaled_plan.agent_sites)) == (400_000, 30)
+    assert compute_ratios(scaled_plan) == pytest.approx(compute_ratios(draw_plan()))
 
 
 @pytest.mark.parametrize(
-    ("inject_fault", "expected"),
-    [
-        (lambda file: file.records.deliveries["reader"].append(Delivery(0, 31, "a")), "more than once"),
-        (lambda file: file.records.deliveries["reader"].append(Delivery(2, 31, "c")), "its own"),
-        (lambda file: setattr(file.records.deliveries["reader"][0], "digest", "x"), "matches no"),
-        (lambda file: file.records.deliveries["reader"].pop(), "lacked 1"),
-        (lambda file: file.records.replica_counts.update({"hub-2": 2}), "5 replicas"),
-        (lambda file: file.records.violations.append("listing shrank"), "listing shrank"),
-        (lambda file: setattr(file, "host", "127.0.0.2"), "are missing"),
-    ],
+    ("payload", "min_ratio", "max_ratio"),
+    [("random", 0.99, 1.01), ("crop_int16", 8, 25), ("crop_float32_normalized", 2, 3.5)],
 )
-def test_violation_voids_run(file, capsys, inject_fault, expected):
-    inject_fault(file)
-    with pytest.raises(SystemExit, match="1"):
-        print_report([file])
-    output = capsys.readouterr().out
-    assert expected in output
-    assert output.endswith("p99 round turnaround: VOID\n")
+def test_payloads_are_new_and_compress_as_documented(tmp_path, payload, min_ratio, max_ratio):
+    write_volume(payload, tmp_path)
+    columns, other_columns = (create_columns(payload, tmp_path, 7, 2_000_000) for _ in range(2))
+    data = b"".join(column.tobytes() for column in columns.values())
+    assert {"observation", "next_observation", "action", "reward", "done"} < columns.keys()
+    assert get_segment_index(columns) == 7
+    assert len(data) == pytest.approx(2_000_000, rel=0.01)
+    assert compute_digest(columns) != compute_digest(other_columns)
+    assert min_ratio < len(data) / len(pyzstd.compress(data, 3)) < max_ratio
 
 
-def test_report_pools_runs(file, capsys):
-    print_report([file, replace(file, plan=replace(file.plan, run_id="other"))])
-    assert "3000.0 ms over 4 rounds (provisional" in capsys.readouterr().out.splitlines()[-1]
+def test_digest_covers_the_last_byte_of_every_column(tmp_path):
+    columns = create_columns("random", tmp_path, 0, 20_000)
+    for name, column in columns.items():
+        changed_column = column.copy()
+        changed_column.reshape(-1).view(np.uint8)[-1] ^= 1
+        assert compute_digest(columns | {name: changed_column}) != compute_digest(columns)
 
 
-def test_window_contains_only_its_rounds(file, capsys):
-    print_window([file], 15, 25)
-    print_window([file], 25, 35)
-    assert capsys.readouterr().out == "15 to 25 s: 1 rounds, p50 3000.0 ms, max 3000.0 ms\n25 to 35 s: 0 rounds\n"
+def test_agent_releases_each_segment_during_a_pull(tmp_path):
+    plan, live_counts, references = draw_plan(scale=0.0001, duration_seconds=5), [], []
+    idle_agent = min(plan.agent_sites.keys() - {entry.agent for entry in plan.rounds})
+
+    class Client:
+        def pull_payloads(self):
+            for segment in plan.segments:
+                live_counts.append(sum(reference() is not None for reference in references))
+                columns = create_columns("random", tmp_path, segment.index, segment.size)
+                references.append(weakref.ref(columns["observation"]))
+                yield columns
+
+    load = AgentLoad(Client(), plan, idle_agent, tmp_path)
+    load.drain_backlog(RunClock(time.time()))
+    assert len(load.records.deliveries[idle_agent]) == len(plan.segments) > 5
+    assert max(live_counts) == 1
 
 
-def test_report_rejects_inconsistent_files(file):
-    for other_file, message in [
-        (replace(file), "two records files"),
-        (replace(file, host="127.0.0.2", start_unix_time=1), "different start times"),
-        (replace(file, plan=replace(file.plan, workload=create_workload())), "different workloads"),
-    ]:
-        with pytest.raises(click.ClickException, match=message):
-            print_report([file, other_file])
+def test_prepare_writes_the_conditions_of_each_host(tmp_path):
+    options = "--profile peak --hubs 3 --sites 4 --hub-hosts h1,h2,h3 --site-hosts s1,s2,s3,s4"
+    output = run_command("prepare", tmp_path, *options.split())
+    topology = json.loads((tmp_path / "topology.json").read_text())
+    assert topology["round_trip_ms"] == {"within_region": 10, "between_regions": 60}
+    assert [topology["hosts"][host]["region"][-1] for host in ("h1", "h3", "s1", "s2", "s4")] == list("13113")
+    assert topology["hosts"]["s1"]["ingress_mbit_s"] in {500, 1000, 2500}
+    assert "region-1 (3 hosts): h1 s1 s2\n" in output
 
 
-def test_plan_directory_has_no_data_directories(file, tmp_path):
-    write_plan(file.plan, tmp_path)
+def test_plan_directory_has_no_data_directories(tmp_path):
+    write_plan(draw_plan(hub_count=2, site_count=2), tmp_path)
     assert len(list(tmp_path.rglob("node.json"))) == 4
     assert not list(tmp_path.rglob("data"))
 
 
 @pytest.mark.parametrize("late_host", ["127.0.0.1", "127.0.0.3"])
-def test_late_host_delays_the_start_on_every_host(late_host):
+def test_late_host_delays_each_stage_on_every_host(late_host):
     base_port, reservation = reserve_ports()
-    plan = create_plan(create_workload(), ["127.0.0.1"], ["127.0.0.2", "127.0.0.3"], base_port)
-    with reservation, ThreadPoolExecutor() as executor:
-        futures = [executor.submit(agree_on_start_time, plan, host, 0.0) for host in plan.hosts - {late_host}]
+    plan = create_plan(create_workload("steady"), ["127.0.0.1"], ["127.0.0.2", "127.0.0.3"], base_port)
+    with reservation, ThreadPoolExecutor() as executor, contextlib.ExitStack() as stack:
+        barriers = {host: stack.enter_context(Barrier(plan, host)) for host in plan.hosts}
+        late_barrier = barriers.pop(late_host)
+        futures = [executor.submit(barrier.agree_on_start_time, 0.0) for barrier in barriers.values()]
         assert not wait(futures, timeout=0.3).done
         ready_time = time.time()
-        start_time = agree_on_start_time(plan, late_host, 0.0)
-    assert start_time > ready_time
-    assert [future.result() for future in futures] == [start_time] * 2
+        start_time = late_barrier.agree_on_start_time(0.0)
+        assert start_time > ready_time
+        assert [future.result() for future in futures] == [start_time] * 2
+
+        futures = [executor.submit(barrier.wait_for_hosts, time.time() + 300) for barrier in barriers.values()]
+        assert not wait(futures, timeout=0.3).done
+        late_barrier.wait_for_hosts(time.time() + 300)
+        assert not wait(futures, timeout=60).not_done
 
 
-def test_local_run_verifies_every_delivery_and_keeps_its_records(tmp_path):
-    options = "--hubs 2 --sites 2 --agents 3 --segment-size 10kB --rounds-per-hour 18000 --warmup 0s --duration 2s"
-    output = run_command("local", *options.split(), "--output", tmp_path)
-    workload = create_workload(site_count=2, agent_count=3, rounds_per_hour=18000, warmup_seconds=0, duration_seconds=2)
-    assert f"verified deliveries: {2 * len(create_rounds(workload))}\nunfinished rounds: 0\n" in output
-    assert "plain TCP transfer" in output
-    assert run_command("report", *tmp_path.iterdir()) == output
+def test_loopback_run_verifies_every_delivery_and_keeps_its_records(tmp_path):
+    options = "--hubs 2 --sites 2 --agents 3 --segment-size 10kB --segments-per-hour 18000 --warmup 0s --duration 2s"
+    output = run_command("local", "--loopback", *options.split(), "--output", tmp_path)
+    (file,), figures = read_records(tmp_path), json.loads(run_command("report", tmp_path, "--json"))
+    assert figures["runs"][0]["verified deliveries"] == 2 * len(file.plan.segments)
+    assert figures["runs"][0]["unfinished"] == 0
+    assert run_command("report", tmp_path) == output
+
+
+def test_peak_in_namespaces_limits_the_links_and_kills_a_hub(tmp_path):
+    prefix = ["unshare", "--map-root-user", "--net"]
+    if not shutil.which("tc") or subprocess.run([*prefix, "ip", "link", "add", "type", "ifb"]).returncode:
+        pytest.skip("This machine cannot limit links in a network namespace.")
+    options = "--profile peak --hubs 3 --sites 2 --agents 3 --scale 0.01 --segment-size 40MB --duration 5s --json"
+    figures = json.loads(run_command("local", *options.split(), "--output", tmp_path, prefix=prefix))
+    run = Run(read_records(tmp_path))
+    for entry, row in zip(run.plan.rounds, run.compute_turnarounds(), strict=True):
+        assert 0.9 * 400_000 / run.plan.get_node(entry.site).egress_rate < row.save_seconds < math.inf
+    final_cpu_seconds = {hub.name: run.records.samples[hub.name][-1].cpu_seconds for hub in run.plan.hubs}
+    assert [name for name, seconds in final_cpu_seconds.items() if not seconds] == [run.plan.outages[0].node]
+    fractions = {row["figure"]: row["fraction of raw"] for row in figures["bytes"]}
+    assert fractions["one stored copy"] == pytest.approx(1, abs=0.02)
+    assert fractions["WAN: sites sent, of 1 copy"] > 1
+    assert all(len(run.records.arrival_times[site.name]) == len(run.plan.segments) for site in run.plan.sites)
