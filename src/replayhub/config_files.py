@@ -10,7 +10,7 @@ import msgspec
 
 from replayhub.errors import ConfigurationError
 from replayhub.names import NAME_PATTERN, NAME_RULE
-from replayhub.store.atomic_write import write_file_atomically
+from replayhub.store.atomic_write import delete_abandoned_files, write_file_atomically
 from replayhub.units import parse_duration, parse_rate, parse_size
 
 S = TypeVar("S", bound=msgspec.Struct)
@@ -76,4 +76,5 @@ def load_toml(path: Path, config_type: type[S]) -> S:
 
 def write_private_file(path: Path, text: str) -> None:
     """Replace `path` atomically with a file that only its owner can read."""
+    delete_abandoned_files(path.parent)
     write_file_atomically(path, text.encode(), 0o600)

@@ -4,7 +4,7 @@ import signal
 import subprocess
 import sys
 
-from tests.harness import publish_saved
+from tests.harness import publish_saved, run_cli
 
 PROGRAM = """
 import os, signal
@@ -32,3 +32,14 @@ def test_sighup_during_a_write_leaves_no_temporary_file(start_network, tmp_path)
     options = "--agent=learner", f"--kit={network.get_agent_kit()}", f"--output={tmp_path}"
     subprocess.run([sys.executable, "-c", HANGUP_PROGRAM, "pull", *options])
     assert list(tmp_path.glob(".*.partial")) == []
+
+
+def test_repeat_after_sigkill_leaves_only_whole_segments(start_network, tmp_path):
+    network, output_directory = start_network(2, 1), tmp_path / "output"
+    network.wait_until_listed(segment_ids := publish_saved(network.open_agent("producer")))
+    output_directory.mkdir()
+    arguments = ["pull", "--agent", "learner", "--kit", network.get_agent_kit(), "--output", output_directory]
+    subprocess.run([sys.executable, "-c", PROGRAM.replace("SIGTERM", "SIGKILL"), *arguments])
+    assert [path.suffix for path in output_directory.iterdir()] == [".partial"]
+    run_cli(*arguments)
+    assert [path.stem for path in output_directory.iterdir()] == segment_ids

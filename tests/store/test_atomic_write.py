@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from replayhub.config_files import write_private_file
+from replayhub.store.atomic_write import delete_abandoned_files
 
 
 def test_failed_write_keeps_the_old_content_and_leaves_no_file(tmp_path):
@@ -29,3 +30,11 @@ def test_file_that_root_replaces_keeps_its_owner(tmp_path):
     os.chown(path, 65_534, -1)
     write_private_file(path, "new")
     assert (path.read_text(), path.stat().st_uid, path.stat().st_mode & 0o777) == ("new", 65_534, 0o600)
+
+
+def test_only_abandoned_temporary_files_are_deleted(tmp_path, monkeypatch):
+    (tmp_path / f".{'0' * 16}.partial").write_text("abandoned token")
+    (tmp_path / ".notes.partial").write_text("another program's file")
+    monkeypatch.setattr(os, "fsync", lambda _descriptor: delete_abandoned_files(tmp_path))  # As a concurrent process.
+    write_private_file(tmp_path / "token", "new")
+    assert sorted(path.name for path in tmp_path.iterdir()) == [".notes.partial", "token"]

@@ -223,6 +223,10 @@ class _WalFile(_File):
 
 
 class _ChecksumVfs(apsw.VFS):
+    def xFullPathname(self, name: str) -> str:
+        """apsw's inherited method takes SQLITE_OK_SYMLINK, the result for a path with a symbolic link, for an error."""
+        return os.path.realpath(name)
+
     def xOpen(self, name: apsw.URIFilename | str | None, flags: list[int]) -> apsw.VFSFile:
         if name and flags[0] & apsw.SQLITE_OPEN_MAIN_DB:
             return _DatabaseFile(name, flags)

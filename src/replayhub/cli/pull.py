@@ -16,7 +16,7 @@ from replayhub.cli.options import (
 )
 from replayhub.cli.output import Progress, print_result
 from replayhub.errors import WaitTimeoutError
-from replayhub.store.atomic_write import write_file_atomically
+from replayhub.store.atomic_write import delete_abandoned_files, write_file_atomically
 from replayhub.store.disk import sync_path
 from replayhub.units import format_count, format_size
 
@@ -51,6 +51,7 @@ def command(
     segment_count = segment_bytes = 0
     with Agent(agent_name, kit_path, timeout=timeout_seconds) as agent, Progress() as progress:
         _create_durable_directory(output_directory.absolute())
+        delete_abandoned_files(output_directory)
         segments = agent.pull(limit, tasks or None, timeout_seconds)
         for segment in segments:
             write_file_atomically(output_directory / f"{segment.id}.safetensors", segment.data, 0o600)

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from replayhub.client.fan_out import run_for_each
+from replayhub.client.fan_out import probe_each
 from replayhub.client.health import (
     ABANDONMENT_REMEDY,
     LOSS_REMEDY,
@@ -85,8 +85,8 @@ def diagnose_network(kit: Kit, timeout_seconds: float) -> Iterator[Finding]:
     try:
         status = collect_status(NetworkClient(kit, timeout_seconds, timeout_seconds))
     except ReplayHubError as first_error:
-        _, errors = run_for_each(
-            kit.urls, lambda name: BlockingChannel(kit, kit.urls[name]).call(Ping()), timeout_seconds
+        _, errors = probe_each(
+            kit.urls, lambda name: BlockingChannel(kit, kit.urls[name]).call(Ping(), timeout_seconds), timeout_seconds
         )
         for name, error in (errors or {"kit": first_error}).items():
             yield explain_failure("error", name, str(error))

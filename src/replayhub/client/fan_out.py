@@ -12,6 +12,7 @@ from replayhub.errors import ReplayHubError, UnreachableError
 T = TypeVar("T")
 
 STRAGGLER_TIMEOUT_SECONDS = 0.3
+LOOKUP_TIMEOUT_SECONDS = 15.0  # glibc asks up to three name servers, and waits 5 s for each.
 
 
 class Outcomes(NamedTuple, Generic[T]):
@@ -19,6 +20,16 @@ class Outcomes(NamedTuple, Generic[T]):
 
     results: dict[str, T]
     errors: dict[str, ReplayHubError]
+
+
+def probe_each(
+    hub_names: Collection[str],
+    probe: Callable[[str], T],
+    timeout_seconds: float,
+    is_sufficient: Callable[[T], bool] = lambda _result: False,
+) -> Outcomes[T]:
+    """Run probes whose sockets have the timeout `timeout_seconds`, which does not apply to the lookup of a name."""
+    return run_for_each(hub_names, probe, timeout_seconds + LOOKUP_TIMEOUT_SECONDS, is_sufficient)
 
 
 def run_for_each(

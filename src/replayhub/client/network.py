@@ -8,7 +8,7 @@ import msgspec
 
 from replayhub.catalog.settings import Credential, Settings
 from replayhub.client.connection import NodeConnection
-from replayhub.client.fan_out import Outcomes, run_for_each
+from replayhub.client.fan_out import Outcomes, probe_each
 from replayhub.errors import ConfigurationError, NotFoundError, UnavailableError, UnreachableError
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import Kit, load_kit
@@ -86,7 +86,7 @@ class NetworkClient:
             assert isinstance(status, SiteStatus)
             self.site_status, self.urls = status, {link.name: site_url for link in status.links}
             return
-        results, errors = run_for_each(
+        results, errors = probe_each(
             self.urls, lambda name: self.probe_hub(name, ListSettings()), self._probe_timeout_seconds, bool
         )
         if not results:
@@ -114,14 +114,14 @@ class NetworkClient:
         return status
 
     def fetch_statuses(self) -> Outcomes[HubStatus]:
-        return run_for_each(self.urls, self.fetch_status, self._probe_timeout_seconds)
+        return probe_each(self.urls, self.fetch_status, self._probe_timeout_seconds)
 
     def connect_to_hub(self, name: str) -> HubConnection:
         return HubConnection(name, NodeConnection(BlockingChannel(self.kit, self.urls[name]), self._timeout_seconds))
 
     def rank_hubs(self, excluded_name: str | None = None) -> list[HubStatus]:
         """Return at least one of the hubs that answer promptly: by their limitations, then by reachable peers."""
-        statuses, errors = run_for_each(
+        statuses, errors = probe_each(
             self.urls.keys() - {excluded_name},
             self.fetch_status,
             self._probe_timeout_seconds,

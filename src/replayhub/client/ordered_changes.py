@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from replayhub.catalog.settings import AnySetting, Setting, Settings
-from replayhub.client.fan_out import run_for_each
+from replayhub.client.fan_out import probe_each
 from replayhub.client.network import PROBE_TIMEOUT_SECONDS, HubConnection, NetworkClient, is_serving
 from replayhub.config_files import write_private_file
 from replayhub.errors import UnavailableError
@@ -103,5 +103,5 @@ def fetch_settings_survey(client: NetworkClient) -> SettingsSurvey:
         # An earlier release, which lacks `supports_change_versions`, does not report `unanswered_hubs` either.
         if is_serving(status) and not status.unanswered_hubs and status.supports_change_versions
     }
-    by_hub = run_for_each(client.urls, lambda name: client.probe_hub(name, ListSettings()), PROBE_TIMEOUT_SECONDS)[0]
+    by_hub = probe_each(client.urls, lambda name: client.probe_hub(name, ListSettings()), PROBE_TIMEOUT_SECONDS)[0]
     return SettingsSurvey(by_hub, sorted(client.urls.keys() - (verified_names & by_hub.keys())))

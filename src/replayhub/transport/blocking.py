@@ -219,4 +219,6 @@ class BlockingChannel:
                 raise ConfigurationError(
                     f"The certificate of {self.url} is not trusted: {cause.verify_message}. Check the kit."
                 ) from error
+            if isinstance(error.__cause__, TimeoutError):
+                raise UnreachableError(f"No response within {timeout_seconds:.3g} s from {self.url}.") from error
             raise UnreachableError(f"Cannot reach {self.url}: {error.__cause__ or error}.") from error
