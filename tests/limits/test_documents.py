@@ -47,5 +47,6 @@ def test_documented_header_is_canonical():
 
 def test_documented_schema_is_accepted(shared_network, tmp_path):
     (tmp_path / "schema.toml").write_text(read_code_block("data-safety.md", "toml"))
+    shared_network.run_admin_cli("schema", "policy", "optional")  # The other tests publish other tasks.
     assert "2 columns" in shared_network.run_admin_cli("schema", "set", "documented", tmp_path / "schema.toml").stdout
     assert "documented" in shared_network.run_admin_cli("audit").stdout

@@ -19,6 +19,7 @@ from replayhub.catalog.settings import ColumnSchema, HubMember, StorageCap, Task
 from replayhub.catalog.vectors import VectorSummary
 from replayhub.names import parse_address
 from replayhub.node.audit import _fetch_records
+from replayhub.transport.messages.safety import ListSchemas
 from replayhub.transport.messages.sync import GetRecords, RecordsResponse, Sync, SyncResponse
 from tests.harness import publish_saved, pull_segments, wait_until
 from tests.limits.mutation import generate_mutations, mutate_bytes
@@ -133,6 +134,8 @@ def test_the_network_works_after_every_mutated_record(peer):
 
     network = peer.network
     network.hubs[0].restart()
+    network.run_admin_cli("schema", "policy", "optional")  # The records have set a schema.
+    wait_until(lambda: not network.sites[0].channel.call(ListSchemas()).is_required)
     expected_ids = publish_saved(network.open_agent("writer"), task="after")
     reader = network.open_agent("reader")
     assert [segment.id for segment in pull_segments(reader, 1, tasks="after")] == expected_ids

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from replayhub import SchemaMismatchError
-from replayhub.catalog.settings import ColumnSchema, Settings, TaskSchema
+from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, Settings, TaskSchema
 from replayhub.node.schemas import enforce_schema
 from replayhub.segment.encoding import encode_segment
-from replayhub.transport.messages.safety import ListSchemas, SetSchema
+from replayhub.transport.messages.safety import ListSchemas, SetSchema, SetSchemaPolicy
 from tests.harness import create_arrays, publish_saved, run_cli, upload_segment, wait_until
 from tests.harness.https import sum_metric
 
@@ -54,6 +54,7 @@ def test_hub_refuses_a_mismatch_but_confirms_an_earlier_save(shared_network, uni
     hub = shared_network.hubs[0]
     channel = shared_network.create_site_channel(shared_network.sites[0], hub)
     earlier, later = (encode_segment(create_forbidden_arrays(), unique_name) for _ in range(2))
+    hub.channel.call(SetSchemaPolicy(is_required=False))  # Another test may have left a schema.
     upload_segment(channel, earlier)
     hub.channel.call(SetSchema(unique_name, COLUMNS))
     with pytest.raises(SchemaMismatchError, match="patient_id"):
@@ -76,17 +77,51 @@ def test_invalid_schema_file_is_refused(shared_network, tmp_path, text, expected
     assert expected_message in result.stderr
 
 
-def test_required_policy_refuses_a_misspelled_task(start_network, tmp_path):
+def test_misspelled_task_is_refused_unless_schemas_are_optional(start_network, tmp_path):
     network = start_network(2, 1)
     np.savez(tmp_path / "example.npz", **create_arrays())
-    network.run_admin_cli("schema", "set", "liver", tmp_path / "example.npz")
-    network.run_admin_cli("schema", "policy", "required")
+    assert "are refused" in network.run_admin_cli("schema", "set", "liver", tmp_path / "example.npz").stdout
     wait_until(lambda: network.sites[0].channel.call(ListSchemas()).is_required)
     agent = network.open_agent("writer")
-    with pytest.raises(SchemaMismatchError, match="livre has no schema"):
-        agent.publish(create_arrays(40_000_000), "livre")
+    with pytest.raises(SchemaMismatchError, match="Liver has no schema"):
+        agent.publish(create_forbidden_arrays(20_000_000), "Liver")
     assert count_uploads(network) == 0
+    channel = network.create_site_channel(network.sites[0], network.hubs[0])  # Of two hubs, both store a change.
+    with pytest.raises(SchemaMismatchError, match="Liver has no schema"):
+        upload_segment(channel, encode_segment(create_forbidden_arrays(), "Liver"))
     publish_saved(agent, task="liver")
+
+    network.run_admin_cli("schema", "policy", "optional")
+    wait_until(lambda: not network.sites[0].channel.call(ListSchemas()).is_required)
+    publish_saved(agent, task="spleen")
+
+
+@pytest.mark.parametrize(
+    ("columns", "policy", "is_required"),
+    [(None, None, False), (COLUMNS, None, True), ({}, None, False), (COLUMNS, False, False), (None, True, True)],
+)
+def test_policy_overrides_the_default(columns, policy, is_required):
+    settings = Settings([] if columns is None else [TaskSchema(name="liver", columns=columns)])
+    if policy is not None:
+        settings.apply(SchemaPolicy(name="network", is_required=policy))
+    assert settings.requires_schemas == is_required
+
+
+def test_queued_segment_of_a_task_without_a_schema_is_held_until_it_has_one(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    site = network.sites[0]
+    network.partition_nodes([site])
+    segment = encode_segment(create_arrays(), "spleen")
+    assert upload_segment(site.channel, segment) == "queued"
+    site.kill()
+    network.hubs[0].channel.call(SetSchema("liver", COLUMNS))
+    network.heal_links()
+    site.start()
+
+    wait_until(lambda: site.get_status().held_count == 1)
+    assert count_uploads(network) == 0
+    network.hubs[0].channel.call(SetSchema("spleen", COLUMNS))
+    network.wait_until_listed([segment.id])
 
 
 def test_rebuilt_site_holds_what_it_queued_before_it_knew_the_schema(start_network):

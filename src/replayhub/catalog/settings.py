@@ -166,7 +166,7 @@ class TaskSchema(Setting, frozen=True, kw_only=True):
 
 
 class SchemaPolicy(Setting, frozen=True, kw_only=True):
-    is_required: bool  # Segments of a task without a schema are refused.
+    is_required: bool  # Overrides the default of `Settings.requires_schemas`.
 
 
 class PruneSelectors(Setting, frozen=True, kw_only=True):
@@ -330,6 +330,13 @@ class Settings:
         if member.state == "active" and not member.cancellation_count:
             return msgspec.structs.replace(member, state="leaving")
         return member
+
+    @property
+    def requires_schemas(self) -> bool:
+        """Whether a task without a schema is refused. By default it is once any task has one, so no typo evades it."""
+        if policies := self.get_all(SchemaPolicy):
+            return any(policy.is_required for policy in policies.values())
+        return any(schema.columns for schema in self.get_all(TaskSchema).values())
 
     def is_void(self, setting: Setting | None) -> bool:
         grant = setting.authorization if isinstance(setting, Credential | SiteAccess) else None

@@ -58,6 +58,9 @@ def _send_change(kit_path: Path, request: SetSchema | SetSchemaPolicy, text: str
     client = NetworkClient.from_admin_kit(kit_path, TIMEOUT_SECONDS)
     key = (TaskSchema, request.task) if isinstance(request, SetSchema) else (SchemaPolicy, "network")
     send_ordered_change(client, kit_path, client.select_ready_hub(), request, key)
+    if isinstance(request, SetSchema):
+        client.settings.apply(TaskSchema(name=request.task, columns=request.columns, version=2**63))
+        text += f" {_describe_policy(is_required=client.settings.requires_schemas)}"
     result = {name: value for name, value in msgspec.structs.asdict(request).items() if name != "version"}
     print_result(result, f"{text} Each site applies this when it next syncs.", as_json=as_json)
 
@@ -105,7 +108,7 @@ def set_schema(task: str, file: Path, kit_path: Path, reason: str, as_json: bool
 @options.reason_option
 @options.json_option
 def remove_schema(task: str, kit_path: Path, reason: str, as_json: bool) -> None:
-    """Remove the schema of TASK. Unless schemas are required, sites then upload what it held back."""
+    """Remove the schema of TASK. If tasks without a schema are allowed, sites then upload what it held back."""
     if task not in {schema.name for schema in _fetch_schemas(kit_path).schemas}:
         raise NotFoundError(f"Task {task} has no schema. See 'replayhub schema list'.")
     _send_change(kit_path, SetSchema(task, {}, reason), f"Removed the schema of task {task}.", as_json=as_json)
@@ -117,7 +120,10 @@ def remove_schema(task: str, kit_path: Path, reason: str, as_json: bool) -> None
 @options.reason_option
 @options.json_option
 def set_policy(policy: str, kit_path: Path, reason: str, as_json: bool) -> None:
-    """State whether every task needs a schema, so that a misspelled task cannot bypass one."""
+    """State whether every task needs a schema, so that a misspelled task cannot bypass one.
+
+    By default, every task needs one as soon as any task has one.
+    """
     request = SetSchemaPolicy(policy == "required", reason)
     _send_change(kit_path, request, _describe_policy(is_required=request.is_required), as_json=as_json)
 

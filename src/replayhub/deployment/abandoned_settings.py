@@ -24,6 +24,7 @@ def find_abandoned_commands(network: Settings, disk: Settings) -> Iterator[str]:
         if schema.columns != (current.columns if (current := network.get(TaskSchema, name)) else {}):
             yield f"schema {'set' if schema.columns else 'remove'} {name}"
     for name, policy in merged.get_all(SchemaPolicy).items():
-        current_policy = network.get(SchemaPolicy, name)
-        if policy.is_required != bool(current_policy and current_policy.is_required):
+        if (
+            current_policy := network.get(SchemaPolicy, name)
+        ) is None or policy.is_required != current_policy.is_required:
             yield f"schema policy {'required' if policy.is_required else 'optional'}"

@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncGenerator, AsyncIterable, Iterator
 
-from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, Settings, TaskSchema
+from replayhub.catalog.settings import ColumnSchema, Settings, TaskSchema
 from replayhub.catalog.view import CatalogView
 from replayhub.errors import InvalidSegmentError, SchemaMismatchError
 from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header, has_complete_header
@@ -14,7 +14,7 @@ MAX_REPORTED_DIFFERENCE_COUNT = 5
 def check_schema(settings: Settings, header: SegmentHeader) -> None:
     schema = settings.get(TaskSchema, header.task)
     if schema is None or not schema.columns:
-        if any(policy.is_required for policy in settings.get_all(SchemaPolicy).values()):
+        if settings.requires_schemas:
             raise SchemaMismatchError(
                 f"Task {header.task} has no schema, and this network requires one. "
                 "Check the task name, or have an operator run 'replayhub schema set'."

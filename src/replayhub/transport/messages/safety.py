@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, Settings, TaskSchema
+from replayhub.catalog.settings import ColumnSchema, Settings, TaskSchema
 from replayhub.names import Name, SegmentId
 from replayhub.segment.header import MAX_COLUMN_COUNT
 from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, Reason, Request, SegmentIds
@@ -34,7 +34,7 @@ class SchemaList(msgspec.Struct):
     @classmethod
     def from_settings(cls, settings: Settings) -> "SchemaList":
         schemas = [schema for _, schema in sorted(settings.get_all(TaskSchema).items()) if schema.columns]
-        return cls(schemas, any(policy.is_required for policy in settings.get_all(SchemaPolicy).values()))
+        return cls(schemas, settings.requires_schemas)
 
 
 class ListSchemas(Request[SchemaList]):
