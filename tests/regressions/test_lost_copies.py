@@ -79,7 +79,7 @@ def test_concurrent_evictions_leave_two_copies(seed):
             await hub.process.start_task(hub.node.uploads.store_second_copy(upload, world.read_chunks(upload)))
             assert world.oracle.count_copies(segment_id) == 3
 
-            world.network.draw_latency = lambda: world.generator.expovariate(20)
+            world.network.draw_latency = lambda generator: generator.expovariate(20)
             delays = {hub: world.generator.uniform(0, 0.02 * index) for hub in world.hubs}
             await asyncio.gather(
                 *(hub.process.start_task(evict_replica(hub, segment_id, delays[hub])) for hub in delays)

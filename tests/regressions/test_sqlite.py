@@ -48,7 +48,7 @@ def test_abandoned_listing_and_audit_do_not_starve_checkpoints(monkeypatch):
         await world.wait_until(lambda: hub.node.catalog.get_totals().live_count == 3000)
         first_page = await world.create_channel(hub).call(ListSegments())
         assert first_page.next_page_token
-        world.network.draw_latency = lambda: 0.2
+        world.network.draw_latency = lambda _generator: 0.2
         audit_task = world.client_process.start_task(repeat_audit())
         await write_records(3000, 20_000)
         audit_task.cancel()

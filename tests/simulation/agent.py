@@ -3,14 +3,13 @@
 import asyncio
 import contextlib
 
-import numpy as np
-
 from replayhub.client.session import ClientSession
 from replayhub.errors import AgentFencedError, NotFoundError, SegmentPrunedError, UnavailableError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import Commit, CreateCheckpoint, GetDiskGeneration
 from replayhub.transport.messages.base import Upload
 from tests.simulation.network import SimulatedChannel
+from tests.simulation.payloads import draw_arrays
 
 AGENT_TOKEN = "agent-token"
 TASKS = ["common", "common", "common", "second", "rare"]
@@ -29,7 +28,7 @@ class SimulatedAgent:
         self.queued_ids = {}  # For each acknowledged publication, the site's `disk_loss_count` before it.
         self._world = world
         self._oracle = world.oracle
-        self._generator = world.generator
+        self._generator = world.get_generator("agent", name)
         self._channel = SimulatedChannel(world, world.client_process, AGENT_TOKEN, site.name)
         self._session = self._create_session()
         self._received_ids = set()
@@ -46,8 +45,8 @@ class SimulatedAgent:
                 await self._generator.choice(actions)()
 
     def create_segment(self):
-        rows = np.frombuffer(self._generator.randbytes(self._generator.randrange(500, 1300)), np.uint8)
-        segment = encode_segment({"rows": rows}, self._generator.choice(TASKS))
+        generator = self._world.get_generator("payloads", self.name)
+        segment = encode_segment(draw_arrays(generator), generator.choice(TASKS))
         self._oracle.payloads[segment.id] = b"".join(segment.buffers)
         return segment.id
 

@@ -19,6 +19,10 @@ class Inode:
     changed_ns: int = field(default_factory=lambda: next(_modification_times))
     modified_time: float = 0.0
 
+    def read_segment(self):
+        """Return the bytes that the file's ID hashes. Every check of a file's content uses this method."""
+        return self.data
+
 
 @dataclass
 class Directory:
@@ -38,7 +42,7 @@ class Directory:
 
     def holds_durably(self, name, data):
         inodes = self.names.get(name), self.synced_names.get(name)
-        return all(inode and inode.is_synced and inode.data == data for inode in inodes)
+        return all(inode and inode.is_synced and inode.read_segment() == data for inode in inodes)
 
     def copy(self):
         names = {
@@ -70,7 +74,11 @@ class SimulatedFile:
     def read(self, offset, length):
         return self._inode.data[offset : offset + length]
 
-    read_cached = read
+    def read_cached(self, offset, length):
+        """With an injected block size, the page cache holds only some blocks."""
+        if (block_bytes := self._volume.block_bytes) is None:
+            return self.read(offset, length)
+        return self.read(offset, min(length, block_bytes)) if self._volume.generator.random() < 0.8 else None
 
     def drop_cached_pages(self):
         pass
@@ -98,10 +106,11 @@ class SimulatedFile:
 class SimulatedVolume:
     device_id = 0
 
-    def __init__(self, disk, directory, generator, report_removal=lambda _segment_id, _inode, _operation: None):
+    def __init__(self, disk, directory, generator, report_removal=lambda *_arguments: None, block_bytes=None):
         self.disk = disk
         self.directory = directory
-        self._generator = generator
+        self.generator = generator
+        self.block_bytes = block_bytes
         self._report_removal = report_removal
 
     def create_temporary_file(self):
@@ -134,7 +143,7 @@ class SimulatedVolume:
         return sorted(name for name in self.directory.names if name[:2] == shard)
 
     def sync_inode(self, inode):
-        if not inode.is_synced and self._generator.random() < self.disk.sync_failure_probability:
+        if not inode.is_synced and self.generator.random() < self.disk.sync_failure_probability:
             inode.has_failed_sync = True
             raise UnavailableError("A simulated fsync failed.")
         inode.is_synced = not inode.has_failed_sync

@@ -1,6 +1,7 @@
 """The faults of a run. Each run enables a random subset, so that rare combinations get time."""
 
 import asyncio
+import contextvars
 import itertools
 
 from tests.simulation.losses import LossLimiter
@@ -9,6 +10,8 @@ from tests.simulation.page_damage import flip_catalog_bit
 MAX_CONCURRENT_MEMBERSHIP_CHANGES = 2
 STORAGE_CAP_BYTES = 25_000
 
+current_fault_index = contextvars.ContextVar("current_fault_index", default=None)
+
 
 class FaultInjector:
     """Each `inject_*` coroutine applies one fault and, unless it is permanent, ends it."""
@@ -16,24 +19,33 @@ class FaultInjector:
     def __init__(self, world, operator):
         self._world = world
         self._operator = operator
-        self._generator = world.generator
         self._losses = LossLimiter(world)
         self._is_changing_caps = False
         self._is_hiding_state = False
         self._membership_change_count = 0
         names = [name for name in vars(FaultInjector) if name.startswith("inject_")]
-        self._enabled = [getattr(self, name) for name in names if self._generator.random() < 0.6] or [self.inject_crash]
+        enabled_names = [name for name in names if world.get_generator("enabled", name).random() < 0.6]
+        self._enabled = [getattr(self, name) for name in enabled_names] or [self.inject_crash]
         if world.has_partly_seen_rollbacks:
             self._enabled += [self._inject_partly_seen_rollback] * len(self._enabled)
 
+    @property
+    def _generator(self):
+        return self._world.get_fault_generator()
+
     async def run_faults(self):
-        tasks = []
-        mean_gap_seconds = self._generator.choice([0.4, 1.0, 2.0])
+        tasks, schedule = [], self._world.get_generator("fault schedule")
+        mean_gap_seconds = schedule.choice([0.4, 1.0, 2.0])
         while self._world.is_under_load:
-            await asyncio.sleep(self._generator.expovariate(1 / mean_gap_seconds))
+            await asyncio.sleep(schedule.expovariate(1 / mean_gap_seconds))
             self._losses.end_repaired_loss()
-            tasks.append(self._world.client_process.start_task(self._generator.choice(self._enabled)()))
+            fault = self._run_fault(len(tasks), schedule.choice(self._enabled))
+            tasks.append(self._world.client_process.start_task(fault))
         await asyncio.gather(*tasks)
+
+    async def _run_fault(self, index, inject_fault):
+        current_fault_index.set(index)
+        await inject_fault()
 
     def _choose_machine(self):
         return self._generator.choice(list(self._world.machines.values()))
@@ -100,6 +112,15 @@ class FaultInjector:
         pairs = [pair for pair in itertools.permutations(self._world.machines, 2) if self._generator.random() < 0.3]
         pair_set = self._generator.choice([network.dropped_pairs, network.refused_pairs])
         await self._cut_links("one-way partition", pair_set, pairs)
+
+    async def inject_slow_link(self):
+        machine = self._choose_machine()
+        link = self._generator.choice(self._world.network.get_links(machine.name))
+        self._world.record_fault("slow link", machine.name)
+        link.slowdown_factor = self._generator.choice([5, 30])
+        await self._wait_randomly()
+        await self._wait_randomly()
+        link.slowdown_factor = 1
 
     async def inject_full_disk(self):
         machine = self._choose_machine()

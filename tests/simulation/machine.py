@@ -66,8 +66,8 @@ class Machine:
                 connection.close()
         self.process = self.node = self._database = self._inspection_connection = None
         if loses_power:
-            self.disk.durable.lose_power(self._world.generator)
-            self.disk.cache.lose_power(self._world.generator)
+            for directory in (self.disk.durable, self.disk.cache):
+                directory.lose_power(self._world.get_generator("power loss", self.name))
 
     def take_backup(self):
         path = self._world.directory / "backup"
@@ -121,7 +121,7 @@ class Machine:
 
     def _create_environment(self, process):
         world, disk = self._world, self.disk
-        generator = random.Random(world.generator.random())
+        generator = world.get_generator("disk", self.name)
 
         async def run_blocking(function):
             process.check_alive()
@@ -157,13 +157,13 @@ class Machine:
         report_removal = functools.partial(world.oracle.observe_removal, self)
         return Environment(
             database=self._database,
-            durable_volume=SimulatedVolume(disk, disk.durable, generator, report_removal),
-            cache_volume=SimulatedVolume(disk, disk.cache, generator),
+            durable_volume=SimulatedVolume(disk, disk.durable, generator, report_removal, world.block_bytes),
+            cache_volume=SimulatedVolume(disk, disk.cache, generator, block_bytes=world.block_bytes),
             get_catalog_free_bytes=lambda: FREE_BYTES,
             is_disk_stale=disk.is_stale,
             run_blocking=run_blocking,
             create_channel=functools.partial(SimulatedChannel, world, process, self.name),
             signer=SimulatedSigner(self.name),
             get_wall_time=lambda: 1.8e9 + world.loop.time() + self.clock_offset,
-            random=generator,
+            random=random.Random(world.get_generator("process", self.name).random()),
         )

@@ -2,15 +2,20 @@
 
 import asyncio
 import contextlib
+import math
 
 import msgspec
 
 from replayhub.catalog.database import DatabaseDamagedError
+from replayhub.concurrency import cancel_tasks
 from replayhub.errors import ReplayHubError, UnreachableError
 from replayhub.transport.messages.base import ErrorResponse, get_response_type
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
+from tests.simulation.loop import current_process
+from tests.simulation.scale import PRODUCTION_BLOCK_BYTES
+from tests.simulation.transfers import TRANSFER_TIMEOUT_SECONDS, Body, Link
 
-TRANSFER_TIMEOUT_SECONDS = 30.0
+LINK_BLOCKS_PER_SECOND = [15, 60, 600]  # With production's block size: 0.25, 1 and 10 Gbit/s.
 
 
 class Network:
@@ -18,31 +23,42 @@ class Network:
         self.dropped_pairs = set()  # (sender, receiver): packets vanish.
         self.refused_pairs = set()  # (dialler, listener): connections fail at once; the other direction works.
         self.fault_probability = 0.0
+        self.piece_bytes = world.block_bytes or PRODUCTION_BLOCK_BYTES  # The mean. Pieces do not align with blocks.
         self._world = world
         self._latency_seconds = world.generator.choice([0.001, 0.01, 0.04])
+        self._links = {}
 
-    def inject_fault(self, name):
-        is_injected = self._world.generator.random() < self.fault_probability
+    def inject_fault(self, name, generator):
+        is_injected = generator.random() < self.fault_probability
         self._world.counts[f"fault: {name}"] += is_injected
         return is_injected
 
-    def draw_latency(self):
-        return self._latency_seconds * self._world.generator.uniform(0.2, 2.0)
+    def draw_latency(self, generator):
+        return self._latency_seconds * generator.uniform(0.2, 2.0)
 
     def send_packet(self, sender, receiver, deliver):
-        if (sender, receiver) in self.dropped_pairs or self.inject_fault("message lost"):
+        generator = self._world.get_generator("messages", sender, receiver)
+        if (sender, receiver) in self.dropped_pairs or self.inject_fault("message lost", generator):
             return
-        for _ in range(1 + self.inject_fault("message duplicated")):
-            delay = self._world.generator.expovariate(0.5) if self.inject_fault("message delayed and reordered") else 0
-            self._world.schedule(self.draw_latency() + delay, deliver)
+        for _ in range(1 + self.inject_fault("message duplicated", generator)):
+            delay = generator.expovariate(0.5) if self.inject_fault("message delayed and reordered", generator) else 0
+            self._world.schedule(self.draw_latency(generator) + delay, deliver)
 
-    async def stream_bytes(self, data):
-        middle = len(data) // 2
-        yield data[:middle]
-        await asyncio.sleep(self.draw_latency())
-        if self.inject_fault("transfer interrupted"):
-            raise UnreachableError("The simulated connection was reset.")
-        yield data[middle:]
+    def get_links(self, name):
+        """Return the uplink and the downlink of a machine. Their rates are unlimited unless the world is scaled."""
+        if name not in self._links:
+            blocks_per_second = self._world.get_generator("link rate", name).choice(LINK_BLOCKS_PER_SECOND)
+            bytes_per_second = blocks_per_second * (self._world.block_bytes or math.inf)
+            self._links[name] = Link(bytes_per_second), Link(bytes_per_second)
+        return self._links[name]
+
+    def reserve_links(self, sender, receiver, byte_count):
+        """Return the time at which `byte_count` bytes have passed both machines' links. Clients use local networks."""
+        now = self._world.loop.time()
+        if not byte_count or self._world.client_process.name in (sender, receiver):
+            return now
+        (uplink, _), (_, downlink) = self.get_links(sender), self.get_links(receiver)
+        return max(uplink.reserve_time(now, byte_count), downlink.reserve_time(now, byte_count))
 
 
 def copy_message(message, message_type):
@@ -61,54 +77,75 @@ class SimulatedChannel:
     async def call(self, request, timeout_seconds=DEFAULT_CALL_TIMEOUT_SECONDS):
         request = copy_message(request, type(request))
 
-        async def handle_call(node, principal):
+        async def handle_call(node, principal, send_response):
             self._world.oracle.observe_message(request)
             response = await node.handle_request(principal, request)
             self._world.oracle.observe_message(response)
-            return copy_message(response, get_response_type(type(request)))
+            send_response(copy_message(response, get_response_type(type(request))))
 
-        return await self._exchange(handle_call, timeout_seconds)
+        return await self._wait_for_response(self._send_request(handle_call), timeout_seconds)
 
     async def put_segment(self, upload, chunks):
-        data = b"".join([chunk async for chunk in chunks])
+        body = Body(self._world, self._process.name, self._target_name, upload.size)
 
-        async def handle_put(node, principal):
-            result = await node.put_segment(principal, upload, self._world.network.stream_bytes(data))
+        async def handle_put(node, principal, send_response):
+            result = await node.put_segment(principal, upload, body.read_chunks())
             if result.status == "saved":
                 self._world.oracle.observe_saved(upload.id)
-            return result
+            send_response(result)
 
-        return await self._exchange(handle_put, TRANSFER_TIMEOUT_SECONDS)
+        response = self._send_request(handle_put)
+        sending = asyncio.create_task(body.send_chunks(self._process, chunks))
+        try:
+            # A node may refuse an upload before it has read the body.
+            await asyncio.wait([sending, response], return_when=asyncio.FIRST_COMPLETED)
+            if sending.done():
+                sending.result()
+            return await self._wait_for_response(response, TRANSFER_TIMEOUT_SECONDS)
+        finally:
+            await cancel_tasks([sending])
 
     @contextlib.asynccontextmanager
     async def get_segment(self, segment_id, offset=0):
-        async def handle_get(node, principal):
+        async def handle_get(node, principal, send_response):
             async with node.open_segment(principal, segment_id) as source:
-                return source.size, b"".join([chunk async for chunk in source.read_chunks(offset, source.size)])
+                self._world.counts["transfer: download resumed"] += offset > 0
+                body = Body(self._world, self._target_name, self._process.name, source.size - offset)
+                send_response((Download(source.size, body.read_chunks()), body))
+                async with contextlib.aclosing(source.read_chunks(offset, source.size)) as chunks:
+                    await body.send_chunks(current_process.get(), chunks)
 
-        size, data = await self._exchange(handle_get, TRANSFER_TIMEOUT_SECONDS)
-        yield Download(size, self._world.network.stream_bytes(data))
+        download, body = await self._wait_for_response(self._send_request(handle_get), TRANSFER_TIMEOUT_SECONDS)
+        with contextlib.closing(body):
+            yield download
 
-    async def _exchange(self, handle, timeout_seconds):
+    def _send_request(self, handle):
+        """Return the future of the response. Once `handle` has sent one, its exceptions only reset the connection."""
         self._process.check_alive()
         network, source, target = self._world.network, self._process.name, self._target_name
-        outcome = self._world.loop.create_future()
+        response = self._world.loop.create_future()
 
         def send_reply(result):
-            network.send_packet(target, source, lambda: outcome.done() or outcome.set_result(result))
+            network.send_packet(target, source, lambda: response.done() or response.set_result(result))
 
         async def serve_request(node, process):
-            result = ErrorResponse("UnreachableError", "Connection reset.")
-            try:
-                response = await handle(node, node.authenticate(self._token))
+            error_response, has_responded = ErrorResponse("UnreachableError", "Connection reset."), False
+
+            def send_response(result):
+                nonlocal has_responded
                 process.check_alive()
-                result = response
+                has_responded = True
+                send_reply(result)
+
+            try:
+                await handle(node, node.authenticate(self._token), send_response)
             except DatabaseDamagedError:
                 pass
             except ReplayHubError as error:
-                result = ErrorResponse.from_exception(error)
+                error_response = ErrorResponse.from_exception(error)
             finally:
-                send_reply(result)
+                if not has_responded:
+                    send_reply(error_response)
 
         def accept_request():
             machine = self._world.machines.get(target)
@@ -118,11 +155,14 @@ class SimulatedChannel:
                 send_reply(ErrorResponse("UnreachableError", "Connection refused."))
 
         network.send_packet(source, target, accept_request)
+        return response
+
+    async def _wait_for_response(self, response, timeout_seconds):
         try:
             async with asyncio.timeout(timeout_seconds):
-                result = await outcome
+                result = await response
         except TimeoutError:
-            raise UnreachableError(f"{target} did not answer in time.") from None
+            raise UnreachableError(f"{self._target_name} did not answer in time.") from None
         if isinstance(result, ErrorResponse):
             raise result.create_exception()
         return result

@@ -23,11 +23,14 @@ class SimulatedOperator:
         self._dead_removals = []
         self._running_dead_removals = []
         self._world = world
-        self._generator = world.generator
         self._oracle = world.oracle
 
+    @property
+    def _generator(self):
+        return self._world.get_fault_generator()
+
     async def _call_hub(self, request, hub=None):
-        hub = hub or self._generator.choice(self._world.hubs)
+        hub = hub or self._world.get_generator("operator").choice(self._world.hubs)
         await SimulatedChannel(self._world, self._world.client_process, OPERATOR_TOKEN, hub.name).call(request)
 
     async def _request_change(self, request):

@@ -214,7 +214,7 @@ class Oracle:
 
     def observe_removal(self, machine, segment_id, inode, operation):
         """Check the removal of a file from a hub's replicas or from a site's outbox."""
-        if inode.data != self.payloads[segment_id]:
+        if inode.read_segment() != self.payloads[segment_id]:
             self._world.counts["R7: damaged file removed"] += 1
         elif segment_id in self.pruned_ids:
             self._world.counts["R5: pruned file deleted"] += 1

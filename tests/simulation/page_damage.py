@@ -27,7 +27,7 @@ def flip_catalog_bit(world, machine, state):
     if state == "killed":
         for path, content in contents.items():
             path.write_bytes(content)
-    description = flip_random_bit([path for path in paths if path.exists()], world.generator)
+    description = flip_random_bit([path for path in paths if path.exists()], world.get_fault_generator())
     if state == "killed" and machine.query(COMMIT_COUNT_SQL) < commit_count:
         machine.disk.is_stale = True  # SQLite dropped the end of the WAL. `data/marker` holds the earlier count.
     return description

@@ -10,6 +10,7 @@ import pytest
 
 from replayhub.client.health import _find_cap_problems
 from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.hub.replication.offloading import Offloader
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.base import Upload
@@ -317,7 +318,15 @@ def test_backlog_exceeds_a_cap_by_at_most_one_segment_and_only_if_a_prune_can_fo
     run_script(run_scenario, hub_count=hub_count, storage_cap=50_000)
 
 
-def test_hubs_that_stay_above_their_caps_keep_saving_until_a_prune_is_due():
+def test_hubs_that_stay_above_their_caps_keep_saving_until_a_prune_is_due(monkeypatch):
+    has_exceeded_caps = asyncio.Event()
+
+    async def offload_after_setup(offloader, offload=Offloader.offload_next_batch):
+        await has_exceeded_caps.wait()  # An earlier move could make space at one of the two hubs.
+        await offload(offloader)
+
+    monkeypatch.setattr(Offloader, "offload_next_batch", offload_after_setup)
+
     async def run_scenario(world):
         await asyncio.sleep(10)
         world.hubs[-1].crash()
@@ -326,6 +335,7 @@ def test_hubs_that_stay_above_their_caps_keep_saving_until_a_prune_is_due():
             await upload_until_saved(world, create_sized_upload(world, index, size), emptiest_hub)
             await asyncio.sleep(10)
         assert sum(hub.node.replicas.get_bytes_under_cap() < 0 for hub in world.hubs[:3]) == 2
+        has_exceeded_caps.set()
         for _ in range(4):
             await save_at_site(world, world.sites[0], 1)
         await world.wait_until(lambda: world.oracle.pruned_ids)

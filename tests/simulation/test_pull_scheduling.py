@@ -36,7 +36,7 @@ def test_unavailable_segments_do_not_block_a_pull():
             hub.node.cache.discard(segment_ids)
         for hub in world.hubs[:2]:
             hub.crash()
-        world.network.draw_latency = lambda: 0.03
+        world.network.draw_latency = lambda _generator: 0.03
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(Learner(world, "learner").pull_ids(), 60)
         available_ids = [item for item in segment_ids if any(hub.node for hub in world.list_holders(item))]

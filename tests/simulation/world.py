@@ -22,12 +22,13 @@ from replayhub.site.site import Site, SiteOptions
 from replayhub.transport.tokens import hash_token
 from tests.simulation.agent import AGENT_TOKEN, SimulatedAgent
 from tests.simulation.cap_oracle import PRUNE_THRESHOLD_FACTOR, compute_limit
-from tests.simulation.faults import STORAGE_CAP_BYTES, FaultInjector
+from tests.simulation.faults import STORAGE_CAP_BYTES, FaultInjector, current_fault_index
 from tests.simulation.loop import Process, SimulatedLoop
 from tests.simulation.machine import Machine
 from tests.simulation.network import Network
 from tests.simulation.operator import OPERATOR_TOKEN, SimulatedOperator
 from tests.simulation.oracle import Oracle, ViolationError, list_live_adds
+from tests.simulation.scale import scale_constants
 
 logger = logging.getLogger(__name__)
 
@@ -36,15 +37,28 @@ REPAIR_SECONDS = 180
 IDLE_SECONDS = 12  # Longer than the interval at which repair retries a small backlog.
 AMPLE_SPACE_BYTES = STORAGE_CAP_BYTES // 5
 MAX_STEP_COUNT = 3_000_000
+BLOCK_SIZES = [None, 256, 256, 512]
 
 
 class World:
-    def __init__(self, seed, directory, *, has_one_way_cuts=False, has_partly_seen_rollbacks=False, **fixed_parameters):
-        """Each `has_*` parameter adds a fault, and draws no random number while it is false."""
+    def __init__(
+        self,
+        seed,
+        directory,
+        *,
+        block_bytes=None,
+        has_one_way_cuts=False,
+        has_partly_seen_rollbacks=False,
+        **fixed_parameters,
+    ):
+        """Each `has_*` parameter adds a fault. `block_bytes` is the value that `scale_constants` has applied."""
+        self.block_bytes = block_bytes
         self.has_partly_seen_rollbacks = has_partly_seen_rollbacks
         self._has_one_way_cuts = has_one_way_cuts
         self._fixed_parameters = fixed_parameters
-        self.generator = random.Random(seed)
+        self.generator = random.Random(seed)  # For the machines' options, and for scripts.
+        self._seed = seed
+        self._generators = {}
         self.directory = directory
         self.counts = Counter()
         self.loop = SimulatedLoop()
@@ -65,6 +79,16 @@ class World:
             self.create_hub(name, members + credentials)
         sites = [self._create_site(name, members) for name in site_names]
         self.agents = [SimulatedAgent(self, site, f"agent-{index}") for index, site in enumerate([*sites, sites[0]])]
+
+    def get_generator(self, *key):
+        """Return the generator of the part of the world that `key` names. No draw from another one affects it."""
+        if key not in self._generators:
+            self._generators[key] = random.Random(repr((self._seed, key)))
+        return self._generators[key]
+
+    def get_fault_generator(self):
+        """Return the generator of the fault that the calling task injects."""
+        return self.get_generator("fault", current_fault_index.get())
 
     def _draw_parameter(self, name, choices):
         return self._fixed_parameters.get(name, self.generator.choice(choices))
@@ -122,17 +146,18 @@ class World:
         self.log(name, *details)
 
     async def run_scenario(self):
-        self.allow_shrink = self.generator.random() < 0.3
+        generator = self.get_generator("scenario")
+        self.allow_shrink = generator.random() < 0.3
         for name, options in self.hub_options.items():
             self.hub_options[name] = replace(options, allow_shrink=False)
         operator = SimulatedOperator(self)
         self.client_process.start_task(operator.destroy_removed_hubs())
         for machine in self.machines.values():
             machine.start()
-        self.network.fault_probability = self.generator.choice([0, 0.003, 0.03])
+        self.network.fault_probability = generator.choice([0, 0.003, 0.03])
         workloads = [self.client_process.start_task(agent.run_workload()) for agent in self.agents]
         faults = self.client_process.start_task(FaultInjector(self, operator).run_faults())
-        await asyncio.sleep(self.generator.choice([10, 20, 40]))
+        await asyncio.sleep(generator.choice([10, 20, 40]))
         self.is_under_load, self.network.fault_probability = False, 0.0
 
         def find_stalled_changes():
@@ -146,7 +171,7 @@ class World:
         await self._wait_until(find_stalled_changes, REPAIR_SECONDS)  # A pending removal may have taken effect.
         if operator.restore_capacity():
             await self._wait_until(functools.partial(self._find_unlisted, set()), CONVERGENCE_SECONDS)
-        if self.generator.random() < 0.5:
+        if generator.random() < 0.5:
             await self._check_partial_connectivity()
         if self._has_one_way_cuts:
             await self._check_one_way_connectivity(operator)
@@ -160,9 +185,10 @@ class World:
 
     async def _check_partial_connectivity(self):
         """Cut random pairs of nodes. A site that reaches a hub with a peer must still save, and copying must end."""
-        pairs = [pair for pair in itertools.combinations(self.machines, 2) if self.generator.random() < 0.3]
+        generator = self.get_generator("partial connectivity")
+        pairs = [pair for pair in itertools.combinations(self.machines, 2) if generator.random() < 0.3]
         self.record_fault("lasting partial partition", pairs)
-        cut_pairs = self.generator.choice([self.network.dropped_pairs, self.network.refused_pairs])
+        cut_pairs = generator.choice([self.network.dropped_pairs, self.network.refused_pairs])
         cut_pairs.update(pairs, (pair[::-1] for pair in pairs))
         hub_names = [hub.name for hub in self.hubs]
 
@@ -202,15 +228,16 @@ class World:
 
     async def _check_one_way_connectivity(self, operator):
         """Let only one hub of random pairs dial the other, and restart some hubs. Listings must still converge."""
+        generator = self.get_generator("one-way connectivity")
         await self._wait_until(self._find_unfinished_work, REPAIR_SECONDS)
-        pairs = [tuple(self.generator.sample(pair, 2)) for pair in itertools.combinations(self.hubs, 2)]
-        pairs = self.generator.sample(pairs, self.generator.randint(1, len(pairs)))
+        pairs = [tuple(generator.sample(pair, 2)) for pair in itertools.combinations(self.hubs, 2)]
+        pairs = generator.sample(pairs, generator.randint(1, len(pairs)))
         self.network.refused_pairs.update((dialler.name, listener.name) for dialler, listener in pairs)
         self.record_fault("lasting one-way cut", sorted(self.network.refused_pairs))
-        for hub in self.generator.sample(self.hubs, self.generator.randint(0, len(self.hubs))):
+        for hub in generator.sample(self.hubs, generator.randint(0, len(self.hubs))):
             hub.crash()
             hub.start()
-        await asyncio.sleep(self.generator.uniform(0, 10))
+        await asyncio.sleep(generator.uniform(0, 10))
         await operator.prune_segments()
         # R11: a hub that can dial no peer may stay starting.
         cut_counts = Counter(dialler for dialler, _ in pairs)
@@ -326,8 +353,10 @@ class World:
 
 def run_simulation(seed, run_scenario=World.run_scenario, world_class=World, **fixed_parameters):
     """Run one seed and return its event counts, or raise the first violation."""
+    block_bytes = fixed_parameters.setdefault("block_bytes", random.Random(f"{seed}/block").choice(BLOCK_SIZES))
     # Simulated segments are small. With an odd seed, they move to their homes as large ones do.
     with (
+        scale_constants(block_bytes),
         patch.object(repair, "MIN_DEFERRABLE_BYTES", 0 if seed % 2 else repair.MIN_DEFERRABLE_BYTES),
         tempfile.TemporaryDirectory(prefix="replayhub-simulation-", dir="/dev/shm") as directory,
     ):

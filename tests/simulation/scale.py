@@ -1,0 +1,50 @@
+"""Scales the product's byte constants down, so that a segment of 1 kB takes the code paths of a large one."""
+
+import contextlib
+import importlib
+import sys
+from collections import deque
+from unittest.mock import patch
+
+from replayhub.store.blocks import BLOCK_BYTES as PRODUCTION_BLOCK_BYTES
+
+# These shrink in proportion to the block size, as link rates do, so that durations stay those of production.
+PROPORTIONAL_CONSTANTS = [
+    "store.blocks.BLOCK_BYTES",
+    "store.chunks.READ_CHUNK_BYTES",
+    "store.chunks.UPLOAD_CHUNK_BYTES",
+    "node.fetcher.TYPICAL_SEGMENT_BYTES",
+    "node.progress.BUFFERED_BYTES",
+    "node.progress.INITIAL_BYTES_PER_SECOND",
+    "node.progress.MIN_SAMPLE_BYTES",
+    "node.upload_attempt.DISK_QUEUE_BYTES",
+    "node.upload_attempt.LINK_QUEUE_BYTES",
+]
+# A size threshold lies within the range of the agents' segments, so that a run has segments on both of its sides.
+FIXED_CONSTANTS = {
+    "store.files.MAX_TRANSFER_BLOCK_COUNT": 2,
+    "store.small_segments.MAX_SMALL_SEGMENT_BYTES": 900,
+    "hub.replication.repair.MIN_DEFERRABLE_BYTES": 901,
+}
+
+
+def get_constant(path):
+    module_name, _, name = path.rpartition(".")
+    return getattr(importlib.import_module(f"replayhub.{module_name}"), name)
+
+
+@contextlib.contextmanager
+def scale_constants(block_bytes):
+    """Make `block_bytes` the block size of every node. None keeps the constants of production."""
+    with contextlib.ExitStack() as stack:
+        if block_bytes:
+            factor = block_bytes / PRODUCTION_BLOCK_BYTES
+            values = {path: round(get_constant(path) * factor) for path in PROPORTIONAL_CONSTANTS} | FIXED_CONSTANTS
+            values["store.blocks._free_mappings"] = deque(maxlen=8)  # The pool must not mix block sizes.
+            modules = [module for name, module in sys.modules.items() if name.startswith("replayhub.")]
+            for path, value in values.items():
+                name, original = path.rpartition(".")[2], get_constant(path)
+                for module in modules:
+                    if vars(module).get(name) is original:  # Also where it was imported by name.
+                        stack.enter_context(patch.object(module, name, value))
+        yield
