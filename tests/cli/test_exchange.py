@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import safetensors.numpy
 
-from tests.harness import create_arrays, publish_saved, run_cli, wait_until
+from tests.harness import create_arrays, publish_saved, pull_segments, run_cli, wait_until
 
 
 def run_publish(network, task, *arguments, **options):
@@ -64,7 +64,7 @@ def test_publish_does_not_fence_a_running_agent(shared_network, unique_name, tmp
     agent = shared_network.open_agent("writer")
     np.savez(tmp_path / "round.npz", **create_arrays())
     run_publish(shared_network, unique_name, tmp_path / "round.npz")
-    assert list(agent.pull(tasks=unique_name)) == []
+    assert [segment.agent for segment in pull_segments(agent, 1, tasks=unique_name)] == ["writer"]
 
 
 def test_publish_reports_queued_files_when_the_outbox_fills(start_network, tmp_path):

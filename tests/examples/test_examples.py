@@ -9,9 +9,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 from blake3 import blake3
 
+from replayhub import ReplayBuffer
 from replayhub.learning.tasks import TASKS
 from tests.harness import get_sorted_ids, publish_saved, pull_segments, wait_until
 
@@ -26,16 +28,20 @@ def run_example(name, *arguments):
 
 
 def test_numpy_loop_resumes_to_the_same_weights_after_a_crash(start_network, tmp_path, monkeypatch):
-    network = start_network(hub_count=2)
-    run_example(
-        "numpy_loop.py", network.get_agent_kit("site-2"), tmp_path / "peer", "--task", TASKS[1], "--rounds", "2"
-    )
-    wait_until(lambda: len(network.nodes["site-1"].list_segment_ids()) == 2)
+    def start_with_peer_segments(checkpoint_name):
+        network = start_network(hub_count=2)
+        kit_path = network.get_agent_kit("site-2")
+        run_example("numpy_loop.py", kit_path, tmp_path / checkpoint_name, "--task", TASKS[1], "--rounds", "2")
+        wait_until(lambda: len(network.nodes["site-1"].list_segment_ids()) == 2)
+        return network
+
+    def sample_buffer(checkpoint):
+        (buffer := ReplayBuffer(8_000_000)).load_state_dict(checkpoint["buffer"])
+        return buffer.sample_rows(10_000, seed=0)
+
     train_agent = runpy.run_path(EXAMPLES_DIRECTORY / "numpy_loop.py")["train_agent"]
-    agent = network.open_agent("learner")
-    initial_cursor = agent.state_dict()
-    train_agent(agent, tmp_path / "expected", TASKS[0], 2)
-    agent.load_state_dict(initial_cursor)
+    train_agent(start_with_peer_segments("first-peer").open_agent("learner"), tmp_path / "expected", TASKS[0], 2)
+    network = start_with_peer_segments("second-peer")  # In the first, a rewind would deliver the segments of that run.
 
     for round_count in (1, 2):
         with monkeypatch.context() as patch, pytest.raises(SystemExit):
@@ -44,7 +50,8 @@ def test_numpy_loop_resumes_to_the_same_weights_after_a_crash(start_network, tmp
         train_agent(network.open_agent("learner"), tmp_path / "resumed", TASKS[0], round_count)
 
     expected, resumed = (pickle.loads((tmp_path / name).read_bytes()) for name in ("expected", "resumed"))
-    assert (resumed["model"], resumed["buffer"]) == (expected["model"], expected["buffer"])
+    assert resumed["model"] == expected["model"]
+    np.testing.assert_equal(sample_buffer(resumed), sample_buffer(expected))
     assert len(resumed["buffer"]["segments"]) == 4
     network.wait_until_listed([segment_id for segment_id, *_ in resumed["buffer"]["segments"]])
 

@@ -18,6 +18,7 @@ class Bounds:
 class AgentModel:
     def __init__(self):
         self.learned, self.committed = Bounds(), Bounds()
+        self.published_ids = set()  # Since the latest open or load.
         self._ever_committed_ids = set()
         self._is_session_lost = False
 
@@ -27,6 +28,10 @@ class AgentModel:
                 self.learned.upper |= event.ids
                 if not self._is_session_lost:
                     self.learned.lower |= event.ids
+            case "publish":  # It counts as yielded, and the process restores it after a loss of its session.
+                self.learned.upper |= event.ids
+                self.learned.lower |= event.ids
+                self.published_ids |= event.ids
             case "commit_request":
                 self.committed.upper |= self.learned.upper
             case "commit":
@@ -38,28 +43,26 @@ class AgentModel:
                 self.committed, self._is_session_lost = self.learned.copy(), False
             case "data_loss":
                 # The limit of P3: a running agent continues from its last commit, a new one from any mirrored cursor.
-                self.learned.lower &= self.committed.lower
+                self.learned.lower &= self.committed.lower | self.published_ids
                 self.committed, self._is_session_lost = Bounds(set(), set(self._ever_committed_ids)), True
+        if event.kind in {"open", "load"}:
+            self.published_ids = set()
         if event.kind in {"commit_request", "load"}:
             self._ever_committed_ids |= self.committed.upper
 
 
 def check_exactly_once(history):
     """P3, R15, R17: an agent is delivered nothing that it has learned, and a complete pull skips nothing else."""
-    publishers, models = defaultdict(set), defaultdict(AgentModel)
-    for event in history.select_events("publish"):
-        for segment_id in event.ids:
-            publishers[segment_id].add(event.agent)
+    models = defaultdict(AgentModel)
     for event in history.events:
         learned = models[event.node, event.agent].learned
         if event.kind == "delivery":
             (segment_id,) = event.ids
-            if segment_id in learned.lower or publishers[segment_id] == {event.agent}:
+            if segment_id in learned.lower:
                 yield f"{event.agent} was delivered {segment_id}, which it had learned, at {event.end_time}."
         elif event.kind == "complete_pull":
             for segment_id in event.ids - learned.upper - history.prunable_ids:
-                if event.agent not in publishers[segment_id]:
-                    yield f"The pull of {event.agent} at {event.end_time} skipped {segment_id}."
+                yield f"The pull of {event.agent} at {event.end_time} skipped {segment_id}."
         for (site_name, agent_name), model in models.items():
             if site_name == event.node and event.agent in {agent_name, ""}:
                 model.apply_event(event)

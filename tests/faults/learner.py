@@ -73,6 +73,7 @@ class Learner:
         segment, agent, start_time = encode_segment(arrays, task), self._get_agent(), time.time()
         self._record_event("publish", ids=[segment.id], task=task, size=segment.size)
         self._workload.content_seeds.append(content_seed)
+        self._model.add(segment.id)
         self._receipts.append((agent.publish(arrays, task=task), start_time))
         return segment.id
 

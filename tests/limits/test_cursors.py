@@ -73,7 +73,7 @@ def test_a_foreign_or_damaged_checkpoint_is_refused_by_name(shared_network):
         (shared_network.open_agent("other").state_dict(), "for agent 'other', not 'reader'"),
         (shared_network.open_agent("reader", "site-2").state_dict(), "for site 'site-2', not 'site-1'"),
         (state | {"network": "elsewhere"}, f"for network 'elsewhere', not '{state['network']}'"),
-        (state | {"version": 2}, "for version 2, not 1"),
+        (state | {"version": 3}, "for version 3, not 2"),
         (state | {"cursor": "é"}, "damaged"),
         (state | {"cursor": base64.b64encode(b"garbage").decode()}, "damaged"),
         ({"replayhub": state}, "not the result of Agent.state_dict"),

@@ -48,7 +48,7 @@ def test_agent_continues_through_site_restarts(start_network):
 
     assert get_sorted_ids(segments) == sorted(segment_ids)
     assert not any(segment.redelivered for segment in segments)
-    assert list(network.open_agent("learner").pull()) == []
+    assert future.result() == get_sorted_ids(pull_segments(network.open_agent("learner"), 1))  # No commit followed it.
 
 
 def test_unreachable_segments_are_pending_and_stay_unseen(start_network):

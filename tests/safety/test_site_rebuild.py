@@ -121,14 +121,16 @@ def test_concurrent_repeat_is_restored_from_a_report_or_checkpoint(world, is_rep
     world.network.dropped_pairs.clear()
     world.advance_time(60)
     checkpoint = publishers[1].state_dict()
+    publishers[1].commit()
     if is_report_void:
         world.reissue_site_token()
     world.rebuild_site()
     agent = world.open_agent()
     if is_report_void:
         agent.load_state_dict(checkpoint)
-    agent.rewind()
     assert not list(agent.pull())
+    agent.rewind()
+    assert len(list(agent.pull())) == 1
     assert len(list(world.open_agent("third").pull())) == 1
 
 

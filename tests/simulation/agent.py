@@ -24,7 +24,6 @@ class SimulatedAgent:
         self.site = site
         self.name = name
         self.learned_ids = set()  # What the model holds. It is saved and restored together with the cursor.
-        self.published_ids = set()
         self.queued_ids = {}  # For each acknowledged publication, the site's `disk_loss_count` before it.
         self._world = world
         self._oracle = world.oracle
@@ -64,7 +63,8 @@ class SimulatedAgent:
             await asyncio.sleep(0.2)
 
     async def publish_segment(self, segment_id):
-        self.published_ids.add(segment_id)
+        self.learned_ids.add(segment_id)
+        self._session.mark_published(segment_id)
         loss_count, data = self.site.disk_loss_count, self._oracle.payloads[segment_id]
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(3):
@@ -84,7 +84,7 @@ class SimulatedAgent:
             for delivery in batch.deliveries:
                 self._check_delivery(delivery)
             session.receive_batch(batch)
-            for delivery in list(session.unyielded.values()):
+            for delivery in [item for key, item in session.unyielded.items() if key not in session.published_ids]:
                 if self._generator.random() < abandon_probability:
                     return False
                 try:
@@ -122,8 +122,7 @@ class SimulatedAgent:
             await self._commit()
 
     async def _commit(self):
-        self._session.committed = await self._call(lambda: self._session.describe_progress(Commit))
-        self._session.uncommitted_ids.clear()
+        self._session.complete_commit(await self._call(lambda: self._session.describe_progress(Commit)))
 
     async def restart(self):
         """Start a new process from one of the latest checkpoints, and check that the old process is fenced."""
@@ -139,7 +138,7 @@ class SimulatedAgent:
             self._world.counts["R17: process fenced"] += isinstance(error, AgentFencedError)
         checkpoint, learned_ids = self._generator.choice(self._checkpoints[-3:])
         self.learned_ids = set(learned_ids)
-        self._session.begin_reopen(checkpoint)
+        self._session.begin_load(checkpoint)
 
     async def _retry_open(self):
         while self._session.pending_open:
@@ -157,10 +156,16 @@ class SimulatedAgent:
         """The asynchronous equivalent of `SessionChannel.call`."""
         await self._open_session()
         try:
-            return await self._channel.call(create_request(), 2.0)
+            return await self._send_after_report(create_request)
         except NotFoundError:
             self._oracle.require(self.site.disk_loss_count, f"R14: the session of {self.name} was not durable")
             self._world.counts["R16: session reopened"] += 1
-            self._session.begin_reopen(self._session.committed, self._session.uncommitted_ids)
+            self._session.begin_reopen()
         await self._open_session()
+        return await self._send_after_report(create_request)
+
+    async def _send_after_report(self, create_request):
+        if report := self._session.create_report():
+            await self._channel.call(report, 2.0)
+            self._session.complete_report(report)
         return await self._channel.call(create_request(), 2.0)

@@ -16,7 +16,7 @@ def restart_site(world):
 
 def test_running_agent_gets_no_own_repeat_after_a_disk_loss(world):
     agent, writer, arrays = world.open_agent(), world.open_agent("writer"), create_arrays()
-    writer.publish(arrays, "liver").wait()
+    (receipt := writer.publish(arrays, "liver")).wait()
     other_ids = world.add_segments(1)
     world.advance_time(7)
     world.partition_machines([world.site])  # No report contains the repeat.
@@ -26,7 +26,7 @@ def test_running_agent_gets_no_own_repeat_after_a_disk_loss(world):
     world.site.start()
     assert get_sorted_ids(agent.pull()) == other_ids
     agent.rewind()
-    assert get_sorted_ids(agent.pull()) == other_ids
+    assert get_sorted_ids(agent.pull()) == sorted([*other_ids, receipt.segment_id])
 
 
 @pytest.fixture

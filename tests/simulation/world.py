@@ -341,7 +341,7 @@ class World:
                 yield f"R10: {machine.name} exceeds its cap"
 
     async def _check_learning_is_complete(self, agent):
-        expected_ids = list_live_adds(agent.site.node).keys() - agent.published_ids
+        expected_ids = set(list_live_adds(agent.site.node))
         end_time = self.loop.time() + CONVERGENCE_SECONDS
         while self.loop.time() < end_time:
             with contextlib.suppress(NotFoundError, UnavailableError):

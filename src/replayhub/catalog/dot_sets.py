@@ -10,7 +10,7 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 
 from replayhub.catalog.bitmap import BitMap64
-from replayhub.catalog.records import Add, Kind, SequenceNumber, StreamId, get_kind
+from replayhub.catalog.records import ID_BYTES, Add, Kind, SequenceNumber, StreamId, get_kind, pack_ids
 from replayhub.catalog.view import CatalogView
 from replayhub.errors import InvalidCheckpointError, LimitExceededError
 from replayhub.names import MAX_NAME_LENGTH
@@ -51,10 +51,12 @@ class DotSet:
     An add is a member if its position is in `any_task`, or in the entry of `by_task` for "TASK", "TASK/SITE" or
     "/SITE". Such an entry may include positions of other tasks and sites, which mean nothing there. So the set of an
     agent that filters is a few long runs, a watermark for each key, instead of one bit for each segment.
+    Every add of `segment_ids` is a member too, even one that the catalog does not have yet.
     """
 
     any_task: BitMap64 = field(default_factory=BitMap64)
     by_task: dict[str, BitMap64] = field(default_factory=dict)
+    segment_ids: frozenset[str] = frozenset()
 
     def contains_any(self, positions: Iterable[int], task: str, site: str | None = None) -> bool:
         keys = (task, _create_filter_key(task, site), _create_filter_key(None, site)) if self.by_task else ()
@@ -63,6 +65,8 @@ class DotSet:
 
     def contains_segment(self, adds: Mapping[int, Add]) -> bool:
         """Return whether any add of one segment is a member. Different sites may have published it."""
+        if self.segment_ids and any(add.id in self.segment_ids for add in adds.values()):
+            return True
         return any(self.contains_any([position], add.task, add.site) for position, add in adds.items())
 
     def get_covered(self, pull_filter: PullFilter) -> BitMap64:
@@ -82,10 +86,11 @@ class DotSet:
         return self | DotSet(by_task=dict.fromkeys(pull_filter.list_keys(), positions))
 
     def without_positions(self, positions: BitMap64) -> "DotSet":
-        return DotSet(self.any_task - positions, {task: members - positions for task, members in self.by_task.items()})
+        by_task = {task: members - positions for task, members in self.by_task.items()}
+        return DotSet(self.any_task - positions, by_task, self.segment_ids)
 
     def __or__(self, other: "DotSet") -> "DotSet":
-        union = DotSet(self.any_task | other.any_task)
+        union = DotSet(self.any_task | other.any_task, {}, self.segment_ids | other.segment_ids)
         for task in self.by_task | other.by_task:
             positions = self.by_task.get(task, BitMap64()) | other.by_task.get(task, BitMap64())
             if not positions <= union.any_task:
@@ -93,25 +98,40 @@ class DotSet:
         return union
 
     def __and__(self, other: "DotSet") -> "DotSet":
-        """Return the common members, except those that the two sets have only under different keys of `by_task`."""
+        """Return the common members, except those that the two sets have only in different fields or entries."""
         by_task = {
             key: (self.any_task | self.by_task.get(key, BitMap64()))
             & (other.any_task | other.by_task.get(key, BitMap64()))
             for key in self.by_task | other.by_task
         }
-        return DotSet(self.any_task & other.any_task) | DotSet(by_task=by_task)
+        return DotSet(self.any_task & other.any_task, {}, self.segment_ids & other.segment_ids) | DotSet(
+            by_task=by_task
+        )
 
     def serialize(self) -> bytes:
         """Encode the set for the database whose positions it uses."""
         for positions in (self.any_task, *self.by_task.values()):
             positions.run_optimize()
         by_task = {task: positions.serialize() for task, positions in self.by_task.items()}
-        return msgspec.msgpack.encode((self.any_task.serialize(), by_task))
+        return msgspec.msgpack.encode(_StoredDotSet(self.any_task.serialize(), by_task, pack_ids(self.segment_ids)))
 
     @classmethod
     def deserialize(cls, data: bytes) -> "DotSet":
-        any_task, by_task = msgspec.msgpack.decode(data, type=tuple[bytes, dict[str, bytes]])
-        return cls(BitMap64.deserialize(any_task), {task: BitMap64.deserialize(item) for task, item in by_task.items()})
+        stored = msgspec.msgpack.decode(data, type=_StoredDotSet)
+        by_task = {task: BitMap64.deserialize(item) for task, item in stored.by_task.items()}
+        return cls(BitMap64.deserialize(stored.any_task), by_task, _unpack_ids(stored.packed_ids))
+
+
+class _StoredDotSet(msgspec.Struct, array_like=True):
+    any_task: bytes
+    by_task: dict[str, bytes]
+    packed_ids: bytes = b""
+
+
+def _unpack_ids(packed_ids: bytes) -> frozenset[str]:
+    if len(packed_ids) % ID_BYTES:
+        raise InvalidCheckpointError("The cursor is damaged: it has an incomplete segment ID.")
+    return frozenset(packed_ids.hex(" ", ID_BYTES).split())
 
 
 _FilterKey = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._/-]+\Z", max_length=2 * MAX_NAME_LENGTH + 1)]
@@ -124,6 +144,7 @@ class _PortableDotSet(msgspec.Struct, array_like=True):
     streams: list[StreamId]
     any_task: _RunLengths
     by_task: Annotated[dict[_FilterKey, msgspec.Raw], msgspec.Meta(max_length=MAX_PORTABLE_LIST_LENGTH)]  # Runs.
+    packed_ids: bytes = b""
 
 
 def export_dot_set(catalog: CatalogView, dot_set: DotSet) -> bytes:
@@ -139,7 +160,10 @@ def export_dot_set(catalog: CatalogView, dot_set: DotSet) -> bytes:
     by_task = {
         task: msgspec.Raw(msgspec.msgpack.encode(encode_runs(positions))) for task, positions in dot_set.by_task.items()
     }
-    return zlib.compress(msgspec.msgpack.encode(_PortableDotSet(1, streams, encode_runs(dot_set.any_task), by_task)))
+    portable = _PortableDotSet(
+        1, streams, encode_runs(dot_set.any_task), by_task, pack_ids(sorted(dot_set.segment_ids))
+    )
+    return zlib.compress(msgspec.msgpack.encode(portable))
 
 
 def import_dot_set(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
@@ -186,4 +210,4 @@ def _decode_portable(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
     by_task = {
         task: decode_runs(msgspec.msgpack.decode(raw, type=_RunLengths)) for task, raw in portable.by_task.items()
     }
-    return DotSet(decode_runs(portable.any_task), by_task), is_covered
+    return DotSet(decode_runs(portable.any_task), by_task, _unpack_ids(portable.packed_ids)), is_covered

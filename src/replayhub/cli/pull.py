@@ -27,6 +27,7 @@ from replayhub.units import format_count, format_size
 @click.option("--output", "output_directory", type=DIRECTORY, required=True, help="Where to write the segments.")
 @tasks_option
 @click.option("--limit", type=click.IntRange(min=0), help="Write at most this many segments.")
+@click.option("--include-own", is_flag=True, help="Also write what was published under this agent's name.")
 @create_timeout_option("30s", "the next segment")
 @json_option
 def command(
@@ -35,6 +36,7 @@ def command(
     output_directory: Path,
     tasks: tuple[str, ...],
     limit: int | None,
+    include_own: bool,
     timeout_seconds: float,
     as_json: bool,
 ) -> None:
@@ -50,6 +52,7 @@ def command(
             signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))
     segment_count = segment_bytes = 0
     with Agent(agent_name, kit_path, timeout=timeout_seconds) as agent, Progress() as progress:
+        agent._session.include_own = include_own
         _create_durable_directory(output_directory.absolute())
         delete_abandoned_files(output_directory)
         segments = agent.pull(limit, tasks or None, timeout_seconds)

@@ -102,15 +102,13 @@ class Agent:
             self._channel.is_closed = True
 
     def publish(self, arrays: Mapping[Any, Any], task: str) -> Receipt:
-        """Publish columns of equal row count, and return once they are durable in the site's outbox."""
+        """Publish columns of equal row count, and return once they are durable in the site's outbox.
+
+        The segment counts as yielded: no pull delivers it, and the next checkpoint or commit covers it.
+        """
         self._channel.check_usable()
-        receipt = publish_segment(self._connection, self.name, arrays, task, self._session.id)
-        self._session.published_ids.append(receipt.segment_id)
+        receipt = publish_segment(self._connection, self.name, arrays, task, self._channel)
         self._unconfirmed.add_receipt(receipt)
-        if receipt.segment_id in self._session.unyielded:  # Otherwise, a pull in another thread must not delay this.
-            with self._channel.hold_session():
-                # A commit may cover it: the site hands no agent a segment that it has published.
-                self._session.unyielded.pop(receipt.segment_id, None)
         return receipt
 
     def flush(self, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
@@ -132,7 +130,7 @@ class Agent:
         tasks: str | Iterable[str] | None = None,
         timeout: float = DEFAULT_PULL_TIMEOUT_SECONDS,
     ) -> PullIterator:
-        """Iterate over the listed segments that this agent has not learned from, except its own.
+        """Iterate over the listed segments that this agent has neither learned from nor published.
 
         The iteration ends after `limit` segments, after those listed at its start, or after `timeout` seconds without
         progress. Starting another pull ends this one; nothing is lost.
@@ -141,7 +139,7 @@ class Agent:
         return PullIterator(self._channel, max_count, normalize_tasks(tasks), validate_timeout(timeout))
 
     def commit(self) -> None:
-        """Mark everything that was yielded as learned, durably."""
+        """Mark everything that was yielded or published as learned, durably."""
         self._channel.commit()
 
     def reject(self, segment_id: str, reason: str) -> None:
@@ -152,11 +150,11 @@ class Agent:
             self._session.mark_rejected(segment_id, result)
 
     def state_dict(self) -> dict[str, Any]:
-        """Return a small, JSON-safe cursor that covers everything committed or yielded."""
+        """Return a small, JSON-safe cursor that covers everything committed, yielded or published."""
         return msgspec.structs.asdict(self._channel.call(lambda: self._session.describe_progress(CreateCheckpoint)))
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        """Return to a cursor. Whatever was handed since it was taken comes again, with `redelivered` set."""
+        """Return to a cursor. Whatever it does not cover is delivered, including what this agent published later."""
         try:
             checkpoint = msgspec.convert(state, Checkpoint)
             # An open that cannot be encoded would stay pending for ever.
@@ -172,8 +170,7 @@ class Agent:
     def _load_checkpoint(self, checkpoint: Checkpoint) -> None:
         with self._channel.hold_session():
             self._channel.open_session()
-            self._session.pull_number += 1
-            self._session.begin_reopen(checkpoint)
+            self._session.begin_load(checkpoint)
             self._channel.open_session()
 
     def list_available(self, tasks: str | Iterable[str] | None = None) -> Iterator[SegmentEntry]:

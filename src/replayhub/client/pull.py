@@ -72,7 +72,9 @@ class PullIterator(Iterator[Segment]):
             if has_requested and not has_yielded and not deadline.remaining_seconds:
                 self._session.timed_out_ids = unreadable_ids
                 undelivered_count = self._channel.call(
-                    lambda: CountPending(self._session.agent_name, self._session.id, self._tasks)
+                    lambda: CountPending(
+                        self._session.agent_name, self._session.id, self._tasks, None, self._session.include_own
+                    )
                 )
                 self.pending_count = len(unreadable_ids) + undelivered_count
                 break
@@ -96,15 +98,20 @@ class PullIterator(Iterator[Segment]):
         return batch.is_finished
 
     def _list_deliveries(self) -> list[Delivery]:
-        deliveries = self._session.unyielded.values()
-        return [delivery for delivery in deliveries if self._tasks is None or delivery.segment.task in self._tasks]
+        return [
+            delivery
+            for segment_id, delivery in self._session.unyielded.items()
+            if (self._tasks is None or delivery.segment.task in self._tasks)
+            and segment_id not in self._session.published_ids
+        ]
 
     def _open_deliveries(self) -> Iterator[Segment]:
         """Yield the readable deliveries. Each is opened only in its turn, so one pruned meanwhile is dropped."""
         unyielded, channel = self._session.unyielded, self._channel.connection.channel
         read_timeout_seconds = clamp_socket_timeout(self._timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
         for delivery in self._list_deliveries():
-            if not self._remaining_count or delivery.segment.id not in unyielded:
+            is_yielded = delivery.segment.id not in unyielded or delivery.segment.id in self._session.published_ids
+            if not self._remaining_count or is_yielded:
                 continue
             try:
                 # P5: the site deletes a pruned segment's file in the background, so only its catalog is authoritative.

@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 from replayhub.client.array_origins import record_publication
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, clamp_socket_timeout
+from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import ConfigurationError, NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import GetReceipts, PublicationStatus
@@ -136,13 +137,19 @@ class Receipt:
 
 
 def publish_segment(
-    connection: NodeConnection, agent_name: str, arrays: Mapping[Any, Any], task: str, session_id: str | None = None
+    connection: NodeConnection,
+    agent_name: str,
+    arrays: Mapping[Any, Any],
+    task: str,
+    learner: SessionChannel | None = None,
 ) -> Receipt:
-    """Put a segment in the site's outbox. This needs no session, so it fences no process of `agent_name`."""
+    """Put a segment in the site's outbox. Every agent is delivered it, except the session of `learner`."""
     segment = encode_segment(arrays, task)
     record_publication(arrays, segment.id)
+    if learner:
+        learner.mark_published(segment.id)
     deadline = Deadline(connection.timeout_seconds)
-    upload = Upload(segment.id, segment.size, agent_name, session=session_id)
+    upload = Upload(segment.id, segment.size, agent_name, session=learner.session.id if learner else None)
     with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
         result = connection.retry(
             lambda: connection.channel.put_segment(

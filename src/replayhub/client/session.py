@@ -16,6 +16,7 @@ from replayhub.transport.messages.agent import (
     Pull,
     PullBatch,
     RejectResult,
+    ReportProgress,
     Start,
 )
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
@@ -37,18 +38,33 @@ class ClientSession:
         self.yielded: Checkpoint | None = None  # Covers the IDs that `uncommitted_ids` has evicted.
         self.uncovered_count = 0  # Of the segments yielded since `committed` and `yielded`.
         self.timed_out_ids: set[str] = set()  # The deliveries that were unreadable when a pull last timed out.
-        self.published_ids: deque[str] = deque(maxlen=MAX_BATCH_ID_COUNT)  # The latest, in case the site loses them.
+        # Published, and not reported yet. Any thread may add to it, so that no pull delays a publication.
+        self.published_ids: dict[str, None] = {}
+        self._reported_ids: list[str] = []  # Published and reported since `committed` and `yielded`.
+        self._unloaded_ids: set[str] = set()  # Those of `published_ids` that precede the pending load.
         self.witnessed_disk: DiskVersion | None = None
         self.pull_number = 0
+        self.include_own = True  # See `Pull`. False for a command whose publications have no session.
         self._rejected_ids: dict[str, None] = {}  # The latest, in case the site loses them before a hub has them.
         self._open_number: OpenNumber | None = None
         self._batch_number = 1
         self._create_id = create_id
 
-    def begin_reopen(
+    def begin_load(self, checkpoint: Checkpoint) -> None:
+        """Return to `checkpoint`, unless another process has taken over. Later publications will be delivered."""
+        self.pull_number += 1
+        self._unloaded_ids = set(self.published_ids)
+        self._begin_open(checkpoint)
+
+    def begin_reopen(self) -> None:
+        """Replace a session that the site has lost. This process knows its progress better than the hubs do."""
+        self._unloaded_ids = set()
+        self.published_ids.update(dict.fromkeys(self._reported_ids))
+        self._begin_open(self.committed, self.uncommitted_ids, self.yielded)
+
+    def _begin_open(
         self, checkpoint: Checkpoint | None, yielded_ids: Iterable[str] = (), yielded: Checkpoint | None = None
     ) -> None:
-        """Replace this session by one that starts from `checkpoint`, unless another process has taken over."""
         self.pending_open = OpenAgent(
             self.agent_name,
             self._create_id(),
@@ -58,12 +74,14 @@ class ClientSession:
             yielded=yielded,
             rejected_ids=list(self._rejected_ids),
             previous_number=self._open_number,
-            published_ids=list(self.published_ids),
         )
 
     def complete_open(self, request: OpenAgent, committed: OpenedCheckpoint) -> None:
         self.witnessed_disk, self._open_number = committed.disk, committed.number
         self.unyielded.clear()
+        self._reported_ids = []
+        for segment_id in list(self._unloaded_ids):
+            self.published_ids.pop(segment_id, None)
         self.uncommitted_ids = deque(request.yielded_ids, maxlen=MAX_BATCH_ID_COUNT)
         self.yielded, self.uncovered_count = request.yielded, len(request.yielded_ids)
         self._batch_number = 1
@@ -77,12 +95,23 @@ class ClientSession:
     @property
     def needs_checkpoint(self) -> bool:
         """Whether the next batch could evict an ID from `uncommitted_ids` that `yielded` does not cover."""
+        if len(self._reported_ids) >= MAX_BATCH_ID_COUNT:
+            return True
         free_count = MAX_BATCH_ID_COUNT - self.uncovered_count - len(self.unyielded)
         return self.uncovered_count > 0 and free_count < MAX_PULL_BATCH_SIZE
 
     def create_pull(self, limit: float, tasks: list[str] | None, wait_seconds: float) -> Pull:
         batch_size = int(min(limit, MAX_PULL_BATCH_SIZE, MAX_BATCH_ID_COUNT - len(self.unyielded)))
-        return Pull(self.agent_name, self.id, self._batch_number, self.pull_number, batch_size, tasks, wait_seconds)
+        return Pull(
+            self.agent_name,
+            self.id,
+            self._batch_number,
+            self.pull_number,
+            batch_size,
+            tasks,
+            wait_seconds,
+            include_own=self.include_own,
+        )
 
     def receive_batch(self, batch: PullBatch) -> None:
         self.witnessed_disk = batch.disk
@@ -95,6 +124,30 @@ class ClientSession:
         del self.unyielded[segment_id]
         self.uncommitted_ids.append(segment_id)
         self.uncovered_count += 1
+
+    def mark_published(self, segment_id: str) -> None:
+        """Call before the upload, whose outcome may stay unknown. The segment counts as yielded."""
+        self._unloaded_ids.discard(segment_id)
+        self.published_ids[segment_id] = None
+
+    def create_report(self) -> ReportProgress | None:
+        """Return what must precede the next pull, checkpoint or commit, if anything."""
+        published_ids = list(self.published_ids)[:MAX_BATCH_ID_COUNT]
+        return ReportProgress(self.agent_name, self.id, self._batch_number, published_ids) if published_ids else None
+
+    def complete_report(self, report: ReportProgress) -> None:
+        self._reported_ids += report.published_ids
+        for segment_id in report.published_ids:
+            self.unyielded.pop(segment_id, None)
+            self.published_ids.pop(segment_id, None)
+
+    def complete_checkpoint(self, yielded: Checkpoint) -> None:
+        self.yielded, self.uncovered_count, self._reported_ids = yielded, 0, []
+
+    def complete_commit(self, committed: Checkpoint) -> None:
+        self.committed = committed
+        self.uncommitted_ids.clear()
+        self.yielded, self.uncovered_count, self._reported_ids = None, 0, []
 
     def mark_rejected(self, segment_id: str, result: RejectResult) -> None:
         self.unyielded.pop(segment_id, None)

@@ -1,12 +1,13 @@
 """Sends the requests of a `ClientSession`, and reopens the session if the site has lost it."""
 
+import contextlib
 import os
 import threading
 from collections.abc import Callable
 
 from replayhub.client.connection import NodeConnection, clamp_socket_timeout
 from replayhub.client.session import ClientSession
-from replayhub.errors import AgentFencedError, InvalidRequestError, NotFoundError
+from replayhub.errors import AgentFencedError, InvalidRequestError, NotFoundError, UnavailableError
 from replayhub.transport.messages.agent import (
     Commit,
     CreateCheckpoint,
@@ -15,7 +16,7 @@ from replayhub.transport.messages.agent import (
     OpenedCheckpoint,
     SessionRequest,
 )
-from replayhub.transport.messages.base import R
+from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, R
 
 
 class SessionChannel:
@@ -63,12 +64,26 @@ class SessionChannel:
         with self.hold_session():
             self.open_session()
             try:
-                return self._send_request(create_request())
-            except NotFoundError:
-                # The site was rebuilt. This process knows its progress better than the mirror on the hubs does.
-                self.session.begin_reopen(self.session.committed, self.session.uncommitted_ids, self.session.yielded)
+                return self._send_after_reports(create_request)
+            except NotFoundError:  # The site was rebuilt.
+                self.session.begin_reopen()
             self.open_session()
-            return self._send_request(create_request())
+            return self._send_after_reports(create_request)
+
+    def _send_after_reports(self, create_request: Callable[[], SessionRequest[R]]) -> R:
+        while report := self.session.create_report():
+            self._send_request(report)
+            self.session.complete_report(report)
+            if len(report.published_ids) < MAX_BATCH_ID_COUNT:
+                break  # Other threads may publish without a pause.
+        return self._send_request(create_request())
+
+    def mark_published(self, segment_id: str) -> None:
+        self.check_usable()
+        self.session.mark_published(segment_id)
+        if len(self.session.published_ids) % MAX_BATCH_ID_COUNT == 0:  # Bounds the memory of an agent that never pulls.
+            with contextlib.suppress(UnavailableError, AgentFencedError):
+                self._store_progress()
 
     def _send_request(self, request: SessionRequest[R]) -> R:
         request.witnessed_disk = self.session.witnessed_disk
@@ -80,15 +95,16 @@ class SessionChannel:
 
     def commit(self) -> None:
         with self.hold_session():
-            self.session.committed = self.call(lambda: self.session.describe_progress(Commit))
-            self.session.uncommitted_ids.clear()
-            self.session.yielded, self.session.uncovered_count = None, 0
+            self.session.complete_commit(self.call(lambda: self.session.describe_progress(Commit)))
 
     def checkpoint_if_needed(self) -> None:
         """Keep all uncommitted progress in this process, in bounded memory, in case the site loses its disk."""
         if self.session.needs_checkpoint:
-            self.session.yielded = self.call(lambda: self.session.describe_progress(CreateCheckpoint))
-            self.session.uncovered_count = 0
+            self._store_progress()
+
+    def _store_progress(self) -> None:
+        with self.hold_session():
+            self.session.complete_checkpoint(self.call(lambda: self.session.describe_progress(CreateCheckpoint)))
 
     def commit_if_automatic(self) -> None:
         if self._auto_commit:

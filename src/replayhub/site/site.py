@@ -19,6 +19,7 @@ from replayhub.node.schemas import enforce_schema
 from replayhub.site.agents.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import Cursor, CursorStore
+from replayhub.site.agents.own_segments import OwnSegments
 from replayhub.site.agents.sessions import Sessions
 from replayhub.site.catalog.imported_adds import ImportedAdds
 from replayhub.site.catalog.lost_segments import LostSegments
@@ -78,22 +79,22 @@ class Site(Node):
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.outbox_monitor = monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
-        repeats = self.outbox.repeats
-        self.sessions = Sessions(self, self.cursors, repeats, self.mirror, options.network_id)
-        self._needs = needs = AgentDemand(self.name, self.catalog, self.cursors.by_agent, self.outbox.find_published)
+        own_segments = OwnSegments(self.name, self.catalog, self.cursors, self.outbox.find_published)
+        self.sessions = Sessions(self, self.cursors, own_segments, self.mirror, options.network_id)
+        self._needs = needs = AgentDemand(self.catalog, self.cursors.by_agent, own_segments)
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
-        self.reporter = reporter.Reporter(self, self.cursors, repeats, self.agent_tokens, self.get_status)
+        self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)
         self.cache.may_be_last_copy = self._may_lack_replicas
         self._outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
         self.discarder = discards.Discarder(self, self.outbox, self.egress, self.reporter, self._outbox_listing)
         self.unchecked_publications = UncheckedPublications(self, self.outbox, self.discarder)
         self.recovery = SiteRecovery(
             self,
-            CursorMerger(self.catalog, self.disk, self.cursors, repeats),
+            CursorMerger(self.catalog, self.disk, self.cursors),
             self.mirror,
             self.discarder,
             self.agent_tokens,
@@ -120,6 +121,7 @@ class Site(Node):
             agent.GetInitialCheckpoint: self._create_offline_route(self.sessions.handle_get_initial_checkpoint),
             agent.OpenAgent: self._create_offline_route(self.sessions.handle_open),
             agent.Pull: self._create_offline_route(self.deliverer.handle_pull),
+            agent.ReportProgress: self._create_offline_route(self.deliverer.handle_report_progress),
             agent.CountPending: self._create_offline_route(self.deliverer.handle_count_pending),
             agent.CreateCheckpoint: self._create_offline_route(self.sessions.handle_create_checkpoint),
             agent.Commit: self._create_offline_route(self.sessions.handle_commit),

@@ -58,14 +58,14 @@ class Session(msgspec.Struct, frozen=True):
 
 @dataclass(frozen=True)
 class Cursor:
-    """Invariant: `committed` is a subset of `delivered`, which is one of `handed`, apart from what `start` skipped.
+    """Invariant: `committed` is a subset of `delivered`, which is one of `handed`, apart from skipped segments.
 
-    An agent's own, rejected and pruned dots join `delivered` when a pull passes them, which keeps the sets compact.
+    Rejected and pruned dots join `delivered` when a pull passes them, which keeps the sets compact.
     """
 
     agent: str
     handed: DotSet = field(default_factory=DotSet)  # Never shrinks.
-    delivered: DotSet = field(default_factory=DotSet)  # Committed, or handed to the present session.
+    delivered: DotSet = field(default_factory=DotSet)  # Committed, or handed to or published by the present session.
     committed: DotSet = field(default_factory=DotSet)
     session: Session | None = None
     fenced_session_ids: tuple[str, ...] = ()  # The latest few, so that a delayed request cannot reopen them.
@@ -77,6 +77,7 @@ class Cursor:
     committer_id: str | None = None  # The short ID of the latest session that changed or loaded `committed`.
     open_count: int = 0  # Counts the sessions of the agent `creation_id`.
     alias_ids: tuple[str, ...] = ()  # Other values of `creation_id` that this agent has presented, as after a rebuild.
+    implies_publications: bool = False  # It was stored before 0.3.0, and `OwnSegments` has yet to convert it.
 
     def with_alias(self, creation_id: str | None) -> "Cursor":
         if not creation_id or creation_id == self.creation_id:
@@ -121,6 +122,7 @@ class _Details(msgspec.Struct, array_like=True):
     committer_id: str | None = None
     open_count: int = 0
     alias_ids: tuple[str, ...] = ()
+    implies_publications: bool = True
 
     def __post_init__(self) -> None:
         self.fenced_session_ids = tuple(map(shorten_session_id, self.fenced_session_ids))

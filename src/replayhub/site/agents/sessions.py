@@ -30,7 +30,7 @@ from replayhub.site.agents.cursors import (
     is_displaced,
     shorten_session_id,
 )
-from replayhub.site.agents.duplicate_publications import REPEATED_KEY, DuplicatePublications
+from replayhub.site.agents.own_segments import OwnSegments
 from replayhub.site.agents.rejections import (
     drop_pruned_rejections,
     find_rejected_positions,
@@ -49,6 +49,7 @@ from replayhub.transport.messages.agent import (
     OpenNumber,
     Pull,
     RejectSegment,
+    ReportProgress,
     SessionRequest,
     Start,
 )
@@ -57,21 +58,22 @@ from replayhub.transport.messages.safety import RemoveAgent
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_COUNT
 from replayhub.transport.service import Principal
 
-CHECKPOINT_VERSION = 1
+CHECKPOINT_VERSION = 2  # Version 1 implies the agent's own segments.
 # Keys of `DotSet.by_task` that match no task or site, so their positions are not members. 0.1.0 refuses them.
 REJECTED_KEY_PREFIX = "//rejected/"  # In a checkpoint. The `creation_id` of the rejecting agent follows it.
 SKIPPED_KEY = "//skipped"  # What `start` has skipped, in an initial checkpoint and in `handed`.
+REPEATED_KEY = "//repeated"  # In version 1: own segments that another agent had published first.
 PROVISIONAL_PREFIX = "provisional:"  # Of a cursor from an unchecked disk. A reopen prefers the site's cursor to it.
 
 
 class Sessions:
     def __init__(
-        self, node: Node, cursors: CursorStore, repeats: DuplicatePublications, mirror: CatalogMirror, network_id: str
+        self, node: Node, cursors: CursorStore, own_segments: OwnSegments, mirror: CatalogMirror, network_id: str
     ) -> None:
         self._node = node
         self._catalog = node.catalog
         self._cursors = cursors
-        self._repeats = repeats
+        self._own_segments = own_segments
         self._mirror = mirror
         self._network_id = network_id
         self._uncovered_cursors: dict[str, list[str]] = {}  # The latest two of each agent, as one open has two.
@@ -84,7 +86,7 @@ class Sessions:
         cursor = self._cursors.get_or_create(request.agent)
         self._check_not_fenced(cursor, request.session)
         session = cursor.session if cursor.session and cursor.session.id == request.session else None
-        if session and isinstance(request, Pull | Commit | CreateCheckpoint):
+        if session and isinstance(request, Pull | Commit | CreateCheckpoint | ReportProgress):
             if request.batch_number < max(1, session.batch_number):
                 raise ConflictError(f"batch_number is {request.batch_number}; expected {session.batch_number + 1}.")
             if request.batch_number > session.batch_number + 1:
@@ -175,11 +177,9 @@ class Sessions:
             cursor = replace(cursor, creation_id=short_id)
         if request.previous_number:
             cursor = cursor.with_alias(request.previous_number.creation_id)
-        cursor, committed = await self._apply_reserved_keys(cursor, committed)
+        cursor, committed = self._apply_reserved_keys(cursor, committed)
         if has_own_cursor or request.agent not in self._cursors.by_agent:
             cursor = cursor.with_committed(committed, request.session)
-        if request.published_ids:
-            await self._repeats.restore_publications(request.agent, request.published_ids)
         if request.rejected_ids:
             rejections = merge_rejected_ids(self._catalog, cursor.rejections, request.rejected_ids)
             cursor = replace(cursor, rejections=rejections)
@@ -187,7 +187,7 @@ class Sessions:
         delivered = committed | DotSet(self._find_positions(request.yielded_ids))
         if request.yielded:
             yielded = await self._import_checkpoint(request.agent, request.yielded)
-            cursor, yielded = await self._apply_reserved_keys(cursor, yielded)
+            cursor, yielded = self._apply_reserved_keys(cursor, yielded)
             delivered |= yielded
         return replace(
             cursor,
@@ -228,7 +228,7 @@ class Sessions:
             raise UnavailableError(f"{self._node.name} must recover its agents' names before it can apply start.")
         return not self._cursors.has_lost_cursor(agent_name)
 
-    async def _apply_reserved_keys(self, cursor: Cursor, dot_set: DotSet) -> tuple[Cursor, DotSet]:
+    def _apply_reserved_keys(self, cursor: Cursor, dot_set: DotSet) -> tuple[Cursor, DotSet]:
         """Remove the entries with reserved keys from `dot_set`, and apply them to the agent of `cursor`."""
         by_task, unlearned = dict(dot_set.by_task), BitMap64()
         if rejected_key := next((key for key in by_task if key.startswith(REJECTED_KEY_PREFIX)), None):
@@ -238,11 +238,10 @@ class Sessions:
             else:
                 cursor = cursor.with_alias(creation_id)
                 cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
-        if repeated := by_task.pop(REPEATED_KEY, None):
-            await self._repeats.restore_positions(cursor.agent, repeated)
+        any_task = dot_set.any_task | by_task.pop(REPEATED_KEY, BitMap64())
         if skipped := by_task.pop(SKIPPED_KEY, None):
             cursor = replace(cursor, handed=cursor.handed | DotSet(by_task={SKIPPED_KEY: skipped}))
-        return cursor, DotSet(dot_set.any_task, by_task).without_positions(unlearned)
+        return cursor, DotSet(any_task, by_task, dot_set.segment_ids).without_positions(unlearned)
 
     def _is_predecessor(self, cursor: Cursor, creation_id: str) -> bool:
         """Return whether `creation_id` identifies a removed agent that had the name of `cursor`."""
@@ -309,7 +308,21 @@ class Sessions:
         cursor, session = self.get_session(request)
         unreceived_ids = list(session.batch) if session.batch_number == request.batch_number else []
         unlearned = self._find_positions(request.unyielded_ids + unreceived_ids, must_exist=True)
-        return cursor.committed | cursor.delivered.without_positions(unlearned)
+        learned = cursor.committed | cursor.delivered.without_positions(unlearned)
+        return self._own_segments.resolve_ids(request.agent, learned)
+
+    async def apply_progress(self, request: ReportProgress) -> None:
+        """R15: publishing a segment counts as yielding it. The caller holds the lock of the cursor."""
+        cursor, session = self.get_session(request)
+        published = DotSet(segment_ids=frozenset(request.published_ids))
+        batch = {key: flag for key, flag in session.batch.items() if key not in published.segment_ids}
+        cursor = replace(
+            cursor,
+            handed=self._own_segments.resolve_ids(request.agent, cursor.handed | published),
+            delivered=self._own_segments.resolve_ids(request.agent, cursor.delivered | published),
+            session=structs.replace(session, batch=batch),
+        )
+        await self._cursors.save([cursor])
 
     async def handle_reject(self, _principal: Principal, request: RejectSegment) -> Empty:
         async with self._cursors.locks.hold(request.agent):
@@ -339,14 +352,13 @@ class Sessions:
         if (stored := self._cursors.by_agent.get(agent_name)) and stored.rejections:
             rejected = find_rejected_positions(self._catalog, stored.rejections)
             rejected_key = REJECTED_KEY_PREFIX + (stored.creation_id or "")
-            dot_set = DotSet(dot_set.any_task, dot_set.by_task | {rejected_key: rejected})
-        if repeated := self._repeats.get_positions(agent_name):
-            dot_set = DotSet(dot_set.any_task, dot_set.by_task | {REPEATED_KEY: repeated})
+            dot_set = replace(dot_set, by_task=dot_set.by_task | {rejected_key: rejected})
         cursor = base64.b64encode(export_dot_set(self._catalog, dot_set)).decode()
         return Checkpoint(CHECKPOINT_VERSION, self._network_id, self._node.name, agent_name, cursor)
 
     async def _import_checkpoint(self, agent_name: str, checkpoint: Checkpoint) -> DotSet:
-        expected = Checkpoint(CHECKPOINT_VERSION, self._network_id, self._node.name, agent_name, checkpoint.cursor)
+        version = 1 if checkpoint.version == 1 else CHECKPOINT_VERSION
+        expected = Checkpoint(version, self._network_id, self._node.name, agent_name, checkpoint.cursor)
         for key in Checkpoint.__struct_fields__:
             if (actual_value := getattr(checkpoint, key)) != (expected_value := getattr(expected, key)):
                 raise InvalidCheckpointError(
@@ -357,6 +369,8 @@ class Sessions:
         except ValueError as error:
             raise InvalidCheckpointError(f"The cursor is damaged: {error}.") from error
         dot_set, is_covered = import_dot_set(self._catalog, data)
+        if version == 1:
+            dot_set |= self._own_segments.read_implied(agent_name)
         if is_covered:
             return dot_set
         # R14: this site once listed records that it now lacks, so its disk may have been rolled back.

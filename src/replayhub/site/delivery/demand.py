@@ -1,7 +1,7 @@
 """Decides whether an agent needs a segment. Pulls, prefetch and the cache's eviction all ask here."""
 
 import contextlib
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from replayhub.catalog.dot_sets import PullFilter
@@ -10,7 +10,8 @@ from replayhub.catalog.view import CatalogView
 from replayhub.concurrency import get_time
 from replayhub.errors import ReplayHubError
 from replayhub.site.agents.cursors import Cursor
-from replayhub.transport.messages.agent import PullOrder
+from replayhub.site.agents.own_segments import OwnSegments
+from replayhub.transport.messages.agent import Pull, PullOrder
 
 ACTIVE_AGENT_SECONDS = 1800.0
 MAX_FILTER_COUNT = 64  # For each agent, which may pull one task at a time.
@@ -21,6 +22,7 @@ class _RecentPulls:
     filter_times: dict[PullFilter, float] = field(default_factory=dict)  # Least recently used first.
     order: PullOrder = "oldest"
     is_skipping: bool = False
+    include_own: bool = False
     unread_ids: set[str] = field(default_factory=set)  # Handed in the latest batch, and not opened yet.
 
     def list_filters(self) -> list[PullFilter]:
@@ -28,25 +30,19 @@ class _RecentPulls:
 
 
 class AgentDemand:
-    def __init__(
-        self,
-        site_name: str,
-        catalog: CatalogView,
-        cursors: Mapping[str, Cursor],
-        find_published: Callable[[str, Iterable[str]], set[str]],
-    ) -> None:
-        self._site_name = site_name
+    def __init__(self, catalog: CatalogView, cursors: Mapping[str, Cursor], own_segments: OwnSegments) -> None:
+        self._own_segments = own_segments
         self._catalog = catalog
         self._cursors = cursors
-        self._find_published = find_published
         self._pulls: dict[str, _RecentPulls] = {}
 
-    def record_pull(self, agent_name: str, pull_filter: PullFilter, order: PullOrder, *, is_skipping: bool) -> None:
+    def record_pull(self, request: Pull, pull_filter: PullFilter, *, is_skipping: bool) -> None:
         """`is_skipping` means that the agent takes the newest segments, and fewer than arrive."""
-        times = self._pulls.get(agent_name, _RecentPulls()).filter_times
+        times = self._pulls.get(request.agent, _RecentPulls()).filter_times
         times.pop(pull_filter, None)
         times[pull_filter] = get_time()
-        self._pulls[agent_name] = _RecentPulls(dict(list(times.items())[-MAX_FILTER_COUNT:]), order, is_skipping)
+        times = dict(list(times.items())[-MAX_FILTER_COUNT:])
+        self._pulls[request.agent] = _RecentPulls(times, request.order, is_skipping, request.include_own)
 
     def record_batch(self, agent_name: str, segment_ids: Iterable[str]) -> None:
         if pulls := self._pulls.get(agent_name):
@@ -56,18 +52,18 @@ class AgentDemand:
         if pulls := self._pulls.get(agent_name):
             pulls.unread_ids.discard(segment_id)
 
-    def select_needed(self, cursor: Cursor, adds_by_id: Mapping[str, Mapping[int, Add]]) -> list[str]:
+    def select_needed(
+        self, cursor: Cursor, adds_by_id: Mapping[str, Mapping[int, Add]], *, include_own: bool
+    ) -> list[str]:
         """Return the IDs that the agent has not published, rejected or been handed in its present session."""
-
-        def is_known(adds: Mapping[int, Add]) -> bool:
-            # R14: one dot of a segment stands for all of them, so a duplicate add causes no second delivery.
-            return cursor.delivered.contains_segment(adds) or any(
-                (add.site, add.agent) == (self._site_name, cursor.agent) for add in adds.values()
-            )
-
-        unknown_ids = [key for key, adds in adds_by_id.items() if key not in cursor.rejections and not is_known(adds)]
-        published_ids = self._find_published(cursor.agent, unknown_ids) if unknown_ids else set()
-        return [segment_id for segment_id in unknown_ids if segment_id not in published_ids]
+        # R14: one dot of a segment stands for all of them, so a duplicate add causes no second delivery.
+        needed = {
+            segment_id: adds
+            for segment_id, adds in adds_by_id.items()
+            if segment_id not in cursor.rejections and not cursor.delivered.contains_segment(adds)
+        }
+        own_ids = self._own_segments.find_named(cursor.agent, needed) if needed and not include_own else set()
+        return [segment_id for segment_id in needed if segment_id not in own_ids]
 
     def find_needing_agents(self, segment_id: str) -> set[str]:
         """Return the agents that have yet to read the handed segment, or whose next pulls will probably take it."""
@@ -82,7 +78,7 @@ class AgentDemand:
                     or (
                         not pulls.is_skipping
                         and any(item.matches(add) for item in pulls.list_filters() for add in adds.values())
-                        and self.select_needed(self._cursors[name], adds_by_id)
+                        and self.select_needed(self._cursors[name], adds_by_id, include_own=pulls.include_own)
                     )
                 }
         return set()

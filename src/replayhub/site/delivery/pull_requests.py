@@ -19,7 +19,8 @@ from replayhub.site.delivery.prefetch import RETRY_SECONDS, Prefetcher
 from replayhub.site.delivery.pull_scan import Candidate, PullScan
 from replayhub.site.recovery.procedure import is_registered
 from replayhub.store.cache import SegmentCache
-from replayhub.transport.messages.agent import CountPending, Delivery, Pull, PullBatch
+from replayhub.transport.messages.agent import CountPending, Delivery, Pull, PullBatch, ReportProgress
+from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.transport.service import Principal
 
@@ -69,7 +70,7 @@ class Deliverer:
                         self._get_scan(cursor, request)
                     return self._repeat_batch(cursor, session, PullFilter.from_names(request.tasks, request.sites))
                 scan = self._get_scan(cursor, request)
-                scan.skip_rejected(cursor)
+                scan.skip_segments(cursor.rejections)
                 has_advanced = scan.examine_next(cursor)
                 batch = scan.list_ready(request.limit) if is_registered(self._node) else {}
                 deliveries = await self._deliver_batch(cursor, request, scan, batch)
@@ -102,8 +103,8 @@ class Deliverer:
             if (request.pull_number, pull_filter, request.order) == (first.pull_number, previous.filter, first.order):
                 return previous
         is_skipping = request.order == "newest" and previous is not None and previous.is_skipping
-        self._needs.record_pull(request.agent, pull_filter, request.order, is_skipping=is_skipping)
-        scan = self._create_scan(cursor, pull_filter, request.order, previous)
+        self._needs.record_pull(request, pull_filter, is_skipping=is_skipping)
+        scan = self._create_scan(cursor, pull_filter, request.order, previous, include_own=request.include_own)
         self._scans[request.agent] = request, scan
         self._failure_counts[request.agent] = self._node.fetcher.failed_transfer_count
         return scan
@@ -145,9 +146,17 @@ class Deliverer:
     def _create_delivery(self, add: Add, *, is_redelivered: bool) -> Delivery:
         return create_delivery(self._node.cache, SegmentEntry.from_add(add), is_redelivered=is_redelivered)
 
+    async def handle_report_progress(self, _principal: Principal, request: ReportProgress) -> Empty:
+        async with self._cursors.locks.hold(request.agent):
+            await self._sessions.apply_progress(request)
+            if request.agent in self._scans:
+                self._scans[request.agent][1].skip_segments(request.published_ids)
+            return Empty()
+
     async def handle_count_pending(self, _principal: Principal, request: CountPending) -> int:
         cursor, _ = self._sessions.get_session(request)
         first_request, scan = self._scans.get(request.agent, (None, None))
         if not (first_request and scan and first_request.session == request.session):
-            scan = self._create_scan(cursor, PullFilter.from_names(request.tasks, request.sites))
+            pull_filter = PullFilter.from_names(request.tasks, request.sites)
+            scan = self._create_scan(cursor, pull_filter, include_own=request.include_own)
         return scan.count_pending(cursor)

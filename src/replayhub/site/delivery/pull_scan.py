@@ -4,7 +4,7 @@ import heapq
 import itertools
 import math
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from replayhub.catalog.bitmap import BitMap64
@@ -55,7 +55,10 @@ class PullScan:
         pull_filter: PullFilter,
         order: PullOrder = "oldest",
         previous: "PullScan | None" = None,
+        *,
+        include_own: bool,
     ) -> None:
+        self._include_own = include_own
         self.filter = pull_filter
         self.skipped = BitMap64()  # Positions that need no delivery under `filter`, and are not in the cursor yet.
         self.lost: BitMap64 = BitMap64()  # No hub has a copy. They stay unseen.
@@ -95,9 +98,9 @@ class PullScan:
         """Whether it left new segments behind, which the next arrivals will precede."""
         return self._is_newest_first and self._arrived.intersect(self._get_remaining())
 
-    def skip_rejected(self, cursor: Cursor) -> None:
-        """Remove the candidates that the agent has rejected since they entered the window."""
-        for segment_id in self._window.keys() & cursor.rejections.keys():
+    def skip_segments(self, segment_ids: Iterable[str]) -> None:
+        """Remove the candidates that the agent has rejected or published since they entered the window."""
+        for segment_id in self._window.keys() & segment_ids:
             self.skipped.update(self._window.pop(segment_id).positions)
 
     def examine_next(self, cursor: Cursor) -> bool:
@@ -155,7 +158,7 @@ class PullScan:
         for position, add in selected.items():  # A lost index entry must not make the pull skip a segment.
             adds_by_id.setdefault(add.id, {})[position] = add
         candidates = {}
-        for segment_id in self._needs.select_needed(cursor, adds_by_id):
+        for segment_id in self._needs.select_needed(cursor, adds_by_id, include_own=self._include_own):
             first_add = min(filter(self.filter.matches, adds_by_id[segment_id].values()), key=lambda add: add.time)
             is_retry = any(position in self._prefetcher.failed_positions for position in adds_by_id[segment_id])
             candidates[segment_id] = Candidate(first_add, adds_by_id[segment_id], is_retry)

@@ -20,7 +20,6 @@ from replayhub.errors import (
 )
 from replayhub.node.base import Node
 from replayhub.segment.header import validate_size
-from replayhub.site.agents.duplicate_publications import DuplicatePublications
 from replayhub.site.outbox.publication_records import (
     ID_PREFIX_LENGTH,
     UNRECORDED_AGENT,
@@ -132,7 +131,6 @@ class Outbox:
         self.load_error: str | None = None  # While it is set, the outbox has no entry and refuses requests.
         self.records = PublicationRecords(self._files, node.database)
         self.unpruned_discards = UnprunedDiscards(node.database)
-        self.repeats = DuplicatePublications(node)
         self._receipts = ReceiptLog(node.database)
         self._incomplete_ids: list[str] = []  # Loaded entries that lack a record or a row.
         self._upgraded_times: dict[str, float] = {}  # The modification time for each file of an earlier release.
@@ -246,13 +244,7 @@ class Outbox:
 
     async def _insert_rows(self, publications: list[Publication]) -> None:
         rows = [(item.segment_id, item.agent, item.time) for item in publications]
-
-        def insert_rows(transaction: Transaction) -> None:
-            transaction.execute_many(_INSERT_PUBLICATION, rows)
-            listed = self._node.catalog.look_up([row[0] for row in rows], transaction, skip_damaged_adds=True).adds
-            self.repeats.record_repeats(transaction, (add for adds in listed.values() for add in adds.values()))
-
-        await self._database.write(insert_rows)
+        await self._database.write(lambda transaction: transaction.execute_many(_INSERT_PUBLICATION, rows))
 
     def list_publications(self, segment_ids: Iterable[str]) -> list[Publication]:
         """Return the publications of those `segment_ids` that are queued or lost."""
@@ -545,9 +537,8 @@ class Outbox:
         await self.complete_entry(self._pruned_ids.pop(), "pruned")
 
     def find_published(self, agent_name: str, segment_ids: Iterable[str]) -> set[str]:
-        parameters = encode_list(segment_ids), agent_name
-        queries = (f"SELECT id FROM {table} WHERE {ID_IN_LIST} AND agent = ?" for table in ("publications", "repeats"))
-        return {digest.hex() for sql in queries for (digest,) in self._database.query(sql, *parameters)}
+        sql = f"SELECT id FROM publications WHERE {ID_IN_LIST} AND agent = ?"
+        return {digest.hex() for (digest,) in self._database.query(sql, encode_list(segment_ids), agent_name)}
 
     def find_first_publication(self, segment_id: str) -> tuple[str, float] | None:
         """Return the agent that first published a segment at this site, and the time."""

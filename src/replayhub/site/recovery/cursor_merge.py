@@ -4,14 +4,12 @@ import contextlib
 import itertools
 from dataclasses import replace
 
-from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.catalog.view import CatalogView
 from replayhub.concurrency import gather_all
 from replayhub.errors import InvalidCheckpointError
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.site.agents.cursors import Cursor, CursorStore, is_displaced, merge_session_ids, shorten_session_id
-from replayhub.site.agents.duplicate_publications import REPEATED_KEY, DuplicatePublications
 from replayhub.site.agents.rejections import merge_rejections
 from replayhub.site.reports.encoding import EMPTY_PORTABLE_SET
 from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT, AgentHistory, SiteReport
@@ -19,13 +17,10 @@ from replayhub.transport.messages.status import AgentStatus
 
 
 class CursorMerger:
-    def __init__(
-        self, catalog: CatalogView, disk: DiskIdentity, cursors: CursorStore, repeats: DuplicatePublications
-    ) -> None:
+    def __init__(self, catalog: CatalogView, disk: DiskIdentity, cursors: CursorStore) -> None:
         self._disk = disk
         self._catalog = catalog
         self._cursors = cursors
-        self._repeats = repeats
         self._initial_cursors = dict(cursors.by_agent)  # As this process found them on the disk.
 
     async def restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
@@ -44,7 +39,7 @@ class CursorMerger:
                 cursor = _drop_fenced_rejections(cursor, report)
                 if name in statuses:
                     with contextlib.suppress(InvalidCheckpointError):  # An unusable cursor counts as not mirrored.
-                        cursor = await self._merge_progress(cursor, report, statuses[name])
+                        cursor = self._merge_progress(cursor, report, statuses[name])
                 is_later = self._is_owner_later(cursor, report)
                 cursor = self._merge_sessions(cursor, report)
                 # Absence from a report proves no removal. An agent that has opened since this start is later than it.
@@ -156,11 +151,10 @@ class CursorMerger:
             return False
         return cursor.agent not in self._cursors.by_agent or cursor.creation_id != initial.creation_id
 
-    async def _merge_progress(self, cursor: Cursor, report: SiteReport, status: AgentStatus) -> Cursor:
+    def _merge_progress(self, cursor: Cursor, report: SiteReport, status: AgentStatus) -> Cursor:
         name, history, rejections = cursor.agent, report.histories.get(cursor.agent), cursor.rejections
         committed, _ = import_dot_set(self._catalog, report.committed_cursors.get(name, b""))
         rejected, _ = import_dot_set(self._catalog, report.rejected_sets.get(name, EMPTY_PORTABLE_SET))
-        await self._repeats.restore_positions(name, rejected.by_task.get(REPEATED_KEY, BitMap64()))
         if history:
             if history.creation_id != cursor.creation_id:  # The disk's agent was removed, and its name reused.
                 removed_ids = self._initial_cursors.get(name, Cursor(name)).rejections

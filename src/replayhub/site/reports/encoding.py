@@ -6,11 +6,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set
 from replayhub.catalog.view import CatalogView
 from replayhub.site.agents.cursors import Cursor, CursorStore, merge_session_ids
-from replayhub.site.agents.duplicate_publications import REPEATED_KEY, DuplicatePublications
 from replayhub.site.agents.rejections import find_rejected_positions
 from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, MAX_REMOVED_ID_COUNT, AgentHistory, RemovedIds
 from replayhub.transport.messages.status import MAX_AGENT_COUNT
@@ -26,7 +24,6 @@ class ExportedCursors(NamedTuple):
 
 class _Export(NamedTuple):
     cursor: Cursor
-    repeated: BitMap64
     committed: bytes
     rejected: bytes
 
@@ -36,8 +33,7 @@ class _Export(NamedTuple):
 
 
 class CursorExporter:
-    def __init__(self, catalog: CatalogView, repeats: DuplicatePublications) -> None:
-        self._repeats = repeats
+    def __init__(self, catalog: CatalogView) -> None:
         self._catalog = catalog
         self._exports: dict[str, _Export] = {}
 
@@ -57,9 +53,7 @@ class CursorExporter:
         return result
 
     async def _export_cursor(self, cursor: Cursor) -> _Export:
-        previous, repeated = self._exports.get(cursor.agent), self._repeats.get_positions(cursor.agent)
-        if previous and previous.repeated != repeated:
-            previous = None
+        previous = self._exports.get(cursor.agent)
         if previous and previous.cursor is cursor:
             return previous
         await asyncio.sleep(0)
@@ -67,9 +61,8 @@ class CursorExporter:
             rejected = previous.rejected
         else:
             positions = find_rejected_positions(self._catalog, cursor.rejections)
-            excluded = DotSet(positions, {REPEATED_KEY: repeated} if repeated else {})
-            rejected = export_dot_set(self._catalog, excluded) if positions or repeated else b""
-        return _Export(cursor, repeated, export_dot_set(self._catalog, cursor.committed), rejected)
+            rejected = export_dot_set(self._catalog, DotSet(positions)) if positions else b""
+        return _Export(cursor, export_dot_set(self._catalog, cursor.committed), rejected)
 
 
 def export_histories(store: CursorStore, removals: dict[str, tuple[str, ...]]) -> dict[str, AgentHistory]:

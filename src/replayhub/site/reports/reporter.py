@@ -11,7 +11,6 @@ from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import CursorStore
-from replayhub.site.agents.duplicate_publications import DuplicatePublications
 from replayhub.site.catalog.orphaned_adds import OrphanedAdds
 from replayhub.site.reports.encoding import CursorExporter, export_histories
 from replayhub.transport.messages.base import normalize_reason
@@ -35,7 +34,6 @@ class Reporter:
         self,
         node: Node,
         cursors: CursorStore,
-        repeats: DuplicatePublications,
         tokens: AgentTokens,
         get_status: Callable[[], SiteStatus],
     ) -> None:
@@ -48,7 +46,7 @@ class Reporter:
         self._last_commit_count = 0
         self._last_urgent_state: object = None
         self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
-        self._exporter = CursorExporter(node.catalog, repeats)
+        self._exporter = CursorExporter(node.catalog)
         self.abandoned = OrphanedAdds(node)
         self._export_lock = asyncio.Lock()
         self._omitted_names: list[str] = []

@@ -8,6 +8,7 @@ from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import (
     MAX_BATCH_ID_COUNT,
     Count,
+    Empty,
     Names,
     R,
     Reason,
@@ -85,7 +86,6 @@ class OpenAgent(SessionRequest[OpenedCheckpoint]):
     yielded: Checkpoint | None = None  # From `CreateCheckpoint`. It covers what no longer fits `yielded_ids`.
     rejected_ids: SegmentIds = []  # What this process has rejected.
     previous_number: OpenNumber | None = None  # The `number` of `previous_session`.
-    published_ids: SegmentIds = []  # The latest that this process has published. They are not delivered to it.
 
 
 class Delivery(msgspec.Struct, gc=False):
@@ -120,6 +120,15 @@ class Pull(SessionRequest[PullBatch]):
     wait_seconds: WaitSeconds = 0.0
     sites: Names | None = None
     order: PullOrder = "oldest"  # Within each task and site.
+    # Also deliver what was published under this agent's name, unless `ReportProgress` or the cursor excludes it.
+    include_own: bool = False
+
+
+class ReportProgress(SessionRequest[Empty]):
+    """Changes what this session has been delivered, other than by a pull (R15)."""
+
+    batch_number: Count
+    published_ids: SegmentIds = []  # They count as yielded: no pull delivers them, and a commit covers them.
 
 
 class CountPending(SessionRequest[int]):
@@ -127,6 +136,7 @@ class CountPending(SessionRequest[int]):
 
     tasks: Names | None = None  # Those of the pull, in case the site has restarted since.
     sites: Names | None = None
+    include_own: bool = False
 
 
 class CreateCheckpoint(SessionRequest[Checkpoint]):
