@@ -1,7 +1,8 @@
 """Replicated configuration: a map in which the highest version of each key wins."""
 
+import sys
 from collections.abc import Collection, Iterable, Mapping
-from typing import Literal, TypeVar, cast
+from typing import Annotated, Literal, TypeVar, cast
 
 import msgspec
 
@@ -9,6 +10,10 @@ from replayhub.segment.header import Column
 
 Role = Literal["agent", "invitee", "site", "hub", "operator"]
 AccessState = Literal["active", "suspended", "revoked"]
+ValueLimit = (
+    Annotated[int, msgspec.Meta(ge=-(2**63), le=2**63 - 1)]
+    | Annotated[float, msgspec.Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
+)
 
 
 class Setting(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -142,13 +147,28 @@ class SiteRegistration(Setting, frozen=True, kw_only=True):
 class ColumnSchema(msgspec.Struct, frozen=True):
     dtype: str  # As in a segment header, such as "F32".
     shape: tuple[int | None, ...] = ()  # Of one row. None allows any length.
+    finite: bool = False
+    minimum: ValueLimit | None = None
+    maximum: ValueLimit | None = None
+
+    def __post_init__(self) -> None:
+        if self.minimum is not None and self.maximum is not None and self.minimum > self.maximum:
+            raise ValueError(f"Its minimum of {self.minimum} exceeds its maximum of {self.maximum}.")
+
+    @property
+    def has_limits(self) -> bool:
+        return self.finite or self.minimum is not None or self.maximum is not None
 
     @classmethod
     def from_column(cls, column: Column) -> "ColumnSchema":
         return cls(column.dtype, column.shape[1:])
 
     def __str__(self) -> str:
-        return f"{self.dtype}[{', '.join('any' if length is None else str(length) for length in self.shape)}]"
+        text = f"{self.dtype}[{', '.join('any' if length is None else str(length) for length in self.shape)}]"
+        limits = [
+            f" {sign} {limit}" for sign, limit in ((">=", self.minimum), ("<=", self.maximum)) if limit is not None
+        ]
+        return "".join([text, " finite" if self.finite else "", *limits])
 
     def accepts(self, actual: "ColumnSchema") -> bool:
         return (self.dtype, len(self.shape)) == (actual.dtype, len(actual.shape)) and all(
@@ -157,6 +177,9 @@ class ColumnSchema(msgspec.Struct, frozen=True):
 
     def create_smallest_column(self, name: str) -> Column:
         return Column(name, self.dtype, (1, *(length or 0 for length in self.shape)))
+
+
+TaskColumns = dict[str, dict[str, ColumnSchema]]  # By task and column name.
 
 
 class TaskSchema(Setting, frozen=True, kw_only=True):

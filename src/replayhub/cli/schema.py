@@ -1,20 +1,18 @@
 """`replayhub schema`."""
 
 from pathlib import Path
-from typing import Annotated, Literal
 
 import click
 import msgspec
 
-from replayhub.catalog.settings import ColumnSchema, SchemaPolicy, TaskSchema
+from replayhub.catalog.settings import SchemaPolicy, TaskSchema
 from replayhub.cli import options
 from replayhub.cli.output import format_table, print_result
 from replayhub.client.connection import NodeConnection
 from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import send_ordered_change
-from replayhub.config_files import load_toml
-from replayhub.errors import ConfigurationError, NotFoundError
-from replayhub.segment.header import MAX_SEGMENT_BYTES, NUMPY_TYPES
+from replayhub.deployment.schema_files import load_task_schema
+from replayhub.errors import NotFoundError
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.safety import ListSchemas, SchemaList, SetSchema, SetSchemaPolicy
 from replayhub.units import format_count
@@ -22,36 +20,6 @@ from replayhub.units import format_count
 TIMEOUT_SECONDS = 15.0
 
 _task_argument = click.argument("task", type=options.create_name_type("task"))
-
-
-class _ColumnEntry(msgspec.Struct, forbid_unknown_fields=True):
-    dtype: str
-    shape: list[Annotated[int, msgspec.Meta(ge=0, le=MAX_SEGMENT_BYTES)] | Literal["any"]] = []
-
-
-class _SchemaFile(msgspec.Struct):
-    columns: Annotated[dict[str, _ColumnEntry], msgspec.Meta(min_length=1)]
-
-
-def _load_columns(path: Path, task: str) -> dict[str, ColumnSchema]:
-    import numpy as np  # Deferred, because `replayhub --help` imports every command.
-
-    from replayhub.segment.encoding import encode_segment
-    from replayhub.segment.files import load_arrays
-
-    if path.suffix.lower() != ".toml":
-        header = encode_segment(load_arrays(path), task).header
-        return {column.name: ColumnSchema.from_column(column) for column in header.columns}
-    dtypes = {name: code for code, numpy_type in NUMPY_TYPES.items() for name in (np.dtype(numpy_type).name, code)}
-    columns = {}
-    for name, entry in load_toml(path, _SchemaFile).columns.items():
-        if entry.dtype not in dtypes:
-            raise ConfigurationError(
-                f"{path}: column {name!r} has the dtype {entry.dtype!r}. Use one of {', '.join(dtypes)}."
-            )
-        shape = tuple(None if length == "any" else length for length in entry.shape)
-        columns[name] = ColumnSchema(dtypes[entry.dtype], shape)
-    return columns
 
 
 def _send_change(kit_path: Path, request: SetSchema | SetSchemaPolicy, text: str, *, as_json: bool) -> None:
@@ -88,16 +56,16 @@ def command() -> None:
 @options.reason_option
 @options.json_option
 def set_schema(task: str, file: Path, kit_path: Path, reason: str, as_json: bool) -> None:
-    """Set the columns, dtypes and row shapes of TASK.
+    """Set the columns, dtypes, row shapes and value limits of TASK.
 
     FILE is an example npz or safetensors file, or a TOML file such as:
 
     \b
       [columns]
       observation = { dtype = "uint8", shape = [45, 45, "any"] }
-      reward = { dtype = "float32" }
+      reward = { dtype = "float32", finite = true, minimum = -1, maximum = 1 }
     """
-    columns = _load_columns(file, task)
+    columns = load_task_schema(file, task)
     text = f"Task {task} now has a schema with {format_count(len(columns), 'column')}."
     _send_change(kit_path, SetSchema(task, columns, reason), text, as_json=as_json)
 
@@ -135,5 +103,10 @@ def list_schemas(kit_path: Path, as_json: bool) -> None:
     """List the schemas. An agent's kit shows those that its site enforces."""
     result = _fetch_schemas(kit_path)
     rows = [(schema.name, *column, schema.actor) for schema in result.schemas for column in schema.columns.items()]
+    for task, columns in (result.export_schemas or {}).items():
+        rows += [(task, *column, "export_schemas") for column in columns.items()]
     table = format_table(["TASK", "COLUMN", "DTYPE[ROW SHAPE]", "SET BY"], rows) if rows else "No task has a schema."
-    print_result(result, f"{table}\n{_describe_policy(is_required=result.is_required)}", as_json=as_json)
+    text = f"{table}\n{_describe_policy(is_required=result.is_required)}"
+    if result.export_schemas is not None:
+        text += " This site also refuses every task that is not in its export_schemas."
+    print_result(result, text, as_json=as_json)

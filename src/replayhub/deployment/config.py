@@ -39,6 +39,7 @@ class SiteConfig(msgspec.Struct, kw_only=True):
     prefetch_tasks: list[Name] | None = None
     proxy_url: str | None = None
     ca_bundle: str | None = None
+    export_schemas: str | None = None
 
 
 class NodeIdentity(msgspec.Struct, kw_only=True):

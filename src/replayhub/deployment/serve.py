@@ -34,6 +34,7 @@ from replayhub.deployment.hub_signer import IssuerSigner
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.deployment.malloc import configure_malloc
 from replayhub.deployment.ownership import Ownership
+from replayhub.deployment.schema_files import load_export_schemas
 from replayhub.errors import ConfigurationError, InvalidRequestError, ReplayHubError, StorageFullError
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.migrations.catalog_format import migrate_catalog
@@ -93,12 +94,16 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
     configure_malloc()
     config, directory, identity = _load_node(config_path, SiteConfig)
     hubs = [setting for setting in identity.settings if isinstance(setting, HubMember)]
+    export_schemas = (
+        None if config.export_schemas is None else load_export_schemas(directory.path / config.export_schemas)
+    )
     overrides = _drop_unset(
         preferred_hub=config.preferred_hub,
         cache_bytes=config.cache_size,
         outbox_bytes=config.outbox_size,
         download_bytes_per_second=config.download_rate_limit,
         prefetch_tasks=config.prefetch_tasks,
+        export_schemas=export_schemas,
     )
     options = SiteOptions(identity.name, identity.network_id, hubs, directory.load_agent_token_hash(), **overrides)
 

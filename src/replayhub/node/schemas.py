@@ -19,21 +19,26 @@ def check_schema(settings: Settings, header: SegmentHeader) -> None:
                 f"Task {header.task} has no schema, and this network requires one. "
                 "Check the task name, or have an operator run 'replayhub schema set'."
             )
-    elif differences := list(_find_differences(schema, header))[:MAX_REPORTED_DIFFERENCE_COUNT]:
+    else:
+        check_columns(schema.columns, header, "schema")
+
+
+def check_columns(columns: dict[str, ColumnSchema], header: SegmentHeader, schema_kind: str) -> None:
+    if differences := list(_find_differences(columns, header))[:MAX_REPORTED_DIFFERENCE_COUNT]:
         raise SchemaMismatchError(
-            f"The segment does not match the schema of task {header.task}: {'; '.join(differences)}. "
+            f"The segment does not match the {schema_kind} of task {header.task}: {'; '.join(differences)}. "
             "See 'replayhub schema list'."
         )
 
 
-def _find_differences(schema: TaskSchema, header: SegmentHeader) -> Iterator[str]:
+def _find_differences(columns: dict[str, ColumnSchema], header: SegmentHeader) -> Iterator[str]:
     actual_columns = {column.name: ColumnSchema.from_column(column) for column in header.columns}
     for name, actual in actual_columns.items():
-        if (expected := schema.columns.get(name)) is None:
+        if (expected := columns.get(name)) is None:
             yield f"column {name!r} is not allowed"
         elif not expected.accepts(actual):
             yield f"column {name!r} is {actual}, expected {expected}"
-    yield from (f"column {name!r} is missing" for name in schema.columns if name not in actual_columns)
+    yield from (f"column {name!r} is missing" for name in columns if name not in actual_columns)
 
 
 async def enforce_schema(

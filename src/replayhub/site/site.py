@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from replayhub.catalog.records import Add
-from replayhub.catalog.settings import HubMember, Role
+from replayhub.catalog.settings import HubMember, Role, TaskColumns
 from replayhub.concurrency import RateLimiter, repeat_forever
 from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.names import REPAIR_AGENT
@@ -15,7 +15,6 @@ from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
-from replayhub.node.schemas import enforce_schema
 from replayhub.site.agents.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import Cursor, CursorStore
@@ -32,6 +31,7 @@ from replayhub.site.delivery.reader_requests import ReaderRequests
 from replayhub.site.delivery.reupload import Reuploader
 from replayhub.site.delivery.segment_reads import SegmentReads
 from replayhub.site.outbox import discards, monitor
+from replayhub.site.outbox.export_policy import ExportPolicy
 from replayhub.site.outbox.listing import OutboxListing
 from replayhub.site.outbox.queue import Outbox
 from replayhub.site.outbox.unchecked_publications import UncheckedPublications
@@ -64,6 +64,7 @@ class SiteOptions:
     outbox_bytes: int = 50 * 10**9
     download_bytes_per_second: float | None = None
     prefetch_tasks: Sequence[str] | None = None
+    export_schemas: TaskColumns | None = None  # If set, no publication leaves the site that they do not allow.
 
 
 class Site(Node):
@@ -75,7 +76,8 @@ class Site(Node):
         self.lost_segments = LostSegments(self)
         self.outbox = Outbox(self, options.outbox_bytes)
         self.agent_tokens = AgentTokens(self, options.agent_token_hash)
-        self.egress = Egress(self, self.outbox)
+        self._export_policy = ExportPolicy(self.catalog, options.export_schemas)
+        self.egress = Egress(self, self.outbox, self._export_policy)
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.outbox_monitor = monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
@@ -238,7 +240,7 @@ class Site(Node):
         self.cursors.check_not_removed(upload.agent, upload.session)
         async with (
             self.publish_pool.admit(upload.agent),
-            contextlib.aclosing(enforce_schema(self.catalog, upload.id, chunks)) as chunks,
+            contextlib.aclosing(self._export_policy.check_arrival(upload.id, chunks)) as chunks,
         ):
             return await self.unchecked_publications.enqueue_segment(principal.token_hash, upload, chunks)
 
@@ -284,7 +286,7 @@ class Site(Node):
         return Empty()
 
     async def _handle_list_schemas(self, _principal: Principal, _request: safety.ListSchemas) -> safety.SchemaList:
-        return safety.SchemaList.from_settings(self.catalog.settings)
+        return safety.SchemaList.from_settings(self.catalog.settings, self.options.export_schemas)
 
     async def _handle_list_pruned(self, _principal: Principal, request: agent.ListPruned) -> agent.PrunePage:
         return list_prunes(self.catalog, request.since)

@@ -2,9 +2,7 @@
 
 import heapq
 
-from replayhub.errors import SchemaMismatchError
 from replayhub.node.base import Node
-from replayhub.node.schemas import check_schema
 from replayhub.segment.header import SegmentHeader
 from replayhub.site.outbox.publication_records import UNRECORDED_AGENT
 from replayhub.site.outbox.queue import Outbox, OutboxEntry
@@ -53,10 +51,8 @@ class OutboxListing:
         delay_reason = LOSS_REASON if is_lost else self._uploader.describe_delay(entry)
         if header:
             task = header.task
-            try:
-                check_schema(self._node.catalog.settings, header)
-            except SchemaMismatchError as error:
-                hold_reason = delay_reason = str(error)
+            hold_reason = self._egress.find_hold_reason(upload.id, header)
+            delay_reason = hold_reason or delay_reason
         if is_blocked := self._outbox.is_blocked(upload.id):
             delay_reason = BLOCKED_REASON
         agent_names = sorted(entry.agent_names)

@@ -1,6 +1,5 @@
 """Decides what may leave the site, and remembers what may have left."""
 
-import contextlib
 import logging
 
 from replayhub.catalog.database import Transaction
@@ -8,8 +7,8 @@ from replayhub.catalog.records import Add
 from replayhub.errors import ConflictError, SchemaMismatchError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
-from replayhub.node.schemas import enforce_schema
-from replayhub.segment.header import MAX_HEADER_BYTES
+from replayhub.segment.header import SegmentHeader
+from replayhub.site.outbox.export_policy import ExportPolicy
 from replayhub.site.outbox.queue import Outbox
 from replayhub.store.chunks import ChunkReader
 from replayhub.transport.messages.base import Upload
@@ -23,10 +22,12 @@ BLOCKED_REASON = (
 
 
 class Egress:
-    def __init__(self, node: Node, outbox: Outbox) -> None:
+    def __init__(self, node: Node, outbox: Outbox, policy: ExportPolicy) -> None:
         self.held_ids: set[str] = set()  # Refused by the present schemas. They stay in the outbox.
         self._node = node
         self._outbox = outbox
+        self._policy = policy
+        self._hold_reasons: dict[str, str] = {}
         # No upload is recorded on disk, which would delay it. So any entry of an earlier process may have been sent.
         self._sent_ids = {*outbox.entries, *outbox.lost_entries}
         self._discarded_ids: set[str] = set()
@@ -56,14 +57,25 @@ class Egress:
 
     async def check_upload(self, upload: Upload, read_chunks: ChunkReader) -> None:
         """Apply the present schemas, which may have arrived after the publication."""
+        catalog, change_count = self._node.catalog, None
+        while change_count != catalog.settings.change_count:  # A schema may change while the values are read.
+            change_count = catalog.settings.change_count
+            try:
+                await self._policy.check_segment(upload, read_chunks)
+            except SchemaMismatchError as error:
+                if change_count == catalog.settings.change_count:
+                    logger.warning("Segment %s is held in the outbox. %s", upload.id, error)
+                    self.held_ids.add(upload.id)
+                    self._hold_reasons[upload.id] = str(error)
+                    raise
+
+    def find_hold_reason(self, segment_id: str, header: SegmentHeader) -> str | None:
+        """Return why the schemas refuse an entry. Its values count only once an upload has checked them."""
         try:
-            async with contextlib.aclosing(read_chunks(0, min(upload.size, MAX_HEADER_BYTES))) as chunks:
-                async for _ in enforce_schema(self._node.catalog, upload.id, chunks):
-                    pass
+            self._policy.check_header(header)
         except SchemaMismatchError as error:
-            logger.warning("Segment %s is held in the outbox. %s", upload.id, error)
-            self.held_ids.add(upload.id)
-            raise
+            return str(error)
+        return self._hold_reasons.get(segment_id) if segment_id in self.held_ids else None
 
     def record_transmission(self, segment_id: str) -> None:
         """Call before the first byte of each attempt."""
@@ -88,6 +100,7 @@ class Egress:
             if change_count != catalog.settings.change_count:
                 change_count = catalog.settings.change_count
                 self.held_ids.clear()
+                self._hold_reasons.clear()
                 self._outbox.changed.notify()
 
     async def discard_entries(self, segment_ids: list[str], *, is_requested: bool = False) -> list[str]:

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from replayhub.catalog.settings import ColumnSchema, Settings, TaskSchema
+from replayhub.catalog.settings import ColumnSchema, Settings, TaskColumns, TaskSchema
 from replayhub.names import Name, SegmentId
 from replayhub.segment.header import MAX_COLUMN_COUNT
 from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, Reason, Request, SegmentIds
@@ -30,11 +30,12 @@ class SetSchemaPolicy(Request[Empty]):
 class SchemaList(msgspec.Struct):
     schemas: list[TaskSchema]
     is_required: bool
+    export_schemas: TaskColumns | None = None  # Of the site that answers.
 
     @classmethod
-    def from_settings(cls, settings: Settings) -> "SchemaList":
+    def from_settings(cls, settings: Settings, export_schemas: TaskColumns | None = None) -> "SchemaList":
         schemas = [schema for _, schema in sorted(settings.get_all(TaskSchema).items()) if schema.columns]
-        return cls(schemas, settings.requires_schemas)
+        return cls(schemas, settings.requires_schemas, export_schemas)
 
 
 class ListSchemas(Request[SchemaList]):
