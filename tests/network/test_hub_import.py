@@ -187,22 +187,6 @@ def test_site_may_not_set_the_save_time(start_network):
         channel.put_segment(Upload(segment.id, segment.size, "writer", save_time=time.time()), segment.buffers)
 
 
-def test_unlisted_segment_is_not_imported_beside_a_hub_of_an_earlier_release(abandoned, monkeypatch):
-    network, hub, segment_id = abandoned
-    fetch_status = NetworkClient.fetch_status
-
-    def fetch_mixed_status(client, name):
-        return replace(fetch_status(client, name), supports_change_versions=name != "hub-2")
-
-    monkeypatch.setattr(NetworkClient, "fetch_status", fetch_mixed_status)
-    client = NetworkClient.from_admin_kit(network.admin_kit, 30)
-
-    result = import_segments(client, NodeDirectory(hub.directory), print, ["site-1"])
-
-    assert result.imported_count == 0
-    assert "Upgrade hub-2" in result.errors[segment_id]
-
-
 def test_suspension_hides_no_matching_prune(abandoned):
     network, hub, segment_id = abandoned
     network.run_admin_cli("prune", "--site=site-1", "--reason=bad labels", "--expect-count=0", expected_exit_code=None)

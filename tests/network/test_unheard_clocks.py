@@ -75,7 +75,7 @@ def test_prune_by_time_keeps_and_names_a_segment_of_uncertain_time(create_networ
     network.run_admin_cli("prune", "--since", "2020-01-01", "--reason", "recall", "--expect-count", 1)
 
 
-def test_hub_refuses_an_earlier_commands_time_range_that_omits_a_possible_match(create_network):
+def test_hub_refuses_a_time_range_that_omits_a_possible_match(create_network):
     network, start_time = create_network(2, 5), time.time()
     network.hubs[1].set_clock_offset(-OFFSET_SECONDS)
     start_nodes([*network.hubs, *network.sites[:2]])

@@ -3,7 +3,6 @@
 import shutil
 
 import pytest
-from msgspec.structs import replace
 
 from replayhub.catalog.settings import Credential, SchemaPolicy, Settings
 from replayhub.cli import site
@@ -11,7 +10,6 @@ from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import reserve_version
 from replayhub.deployment.joining import invite_site
 from replayhub.deployment.membership import remove_hub
-from replayhub.deployment.reissue import reissue_operator_kit
 from replayhub.errors import UnavailableError
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.access import InviteSite
@@ -36,15 +34,6 @@ def start_connected_hubs(hubs):
 def start_checked_hubs(hubs):
     start_connected_hubs(hubs)
     wait_until(lambda: not any(hub.get_status().unanswered_hubs for hub in hubs))
-
-
-def mock_earlier_release(monkeypatch, is_earlier_release):
-    fetch_status = NetworkClient.fetch_status
-
-    def fetch_mocked_status(client, name):
-        return replace(fetch_status(client, name), supports_change_versions=not is_earlier_release(name))
-
-    monkeypatch.setattr(NetworkClient, "fetch_status", fetch_mocked_status)
 
 
 def test_later_commands_win_at_hubs_that_missed_the_earlier_ones(create_network):
@@ -121,33 +110,6 @@ def test_change_with_an_unwritable_version_directory_is_confirmed_only_if_all_hu
     assert not is_token_accepted(network.hubs[0], read_token(network.sites[0]))
 
 
-def test_upgraded_hub_is_preferred(create_network, monkeypatch):
-    network = create_network(2, 0)
-    start_connected_hubs(network.hubs)
-    mock_earlier_release(monkeypatch, lambda name: name == "hub-1")
-    assert NetworkClient.from_admin_kit(network.admin_kit, 60).select_ready_hub().name == "hub-2"
-
-
-def test_change_at_an_earlier_release_is_confirmed_only_if_every_hub_answers(create_network, monkeypatch):
-    network = create_network(3, 1)
-    start_connected_hubs(network.hubs)
-    mock_earlier_release(monkeypatch, lambda _name: True)
-    arguments = ["site-1", "--hub", "hub-1", "--kit", str(network.admin_kit)]
-    site.command.main(["resume", *arguments], standalone_mode=False)
-    network.hubs[2].kill()
-    with pytest.raises(UnavailableError, match="made the change, but runs an earlier release"):
-        site.command.main(["suspend", *arguments], standalone_mode=False)
-    assert not is_token_accepted(network.hubs[0], read_token(network.sites[0]))
-
-
-def test_kit_reissue_fails_if_no_upgraded_hub_remains_to_confirm_it(start_network, monkeypatch):
-    network = start_network(2, 0)
-    old_token = load_kit(network.admin_kit).token
-    mock_earlier_release(monkeypatch, lambda _name: load_kit(network.admin_kit).token != old_token)
-    with pytest.raises(UnavailableError, match="not confirmed"):
-        reissue_operator_kit(network.admin_kit, "leak", 60)
-
-
 def test_kit_reissue_confirms_its_token(start_network):
     network = start_network(2, 0)
     network.run_admin_cli("kit", "reissue", "--yes")
@@ -167,19 +129,11 @@ def test_damaged_version_file_is_rewritten(tmp_path, monkeypatch, content):
     assert version < reserve_version(*arguments) < 2**62
 
 
-def test_reissue_that_may_void_the_cursors_refuses_to_keep_them(create_network, monkeypatch):
+def test_reissue_that_may_void_the_cursors_refuses_to_keep_them(create_network):
     network = create_network(2, 1)
     start_connected_hubs(network.hubs)
     client = NetworkClient.from_admin_kit(network.admin_kit, 30)
-    credential = client.settings.get(Credential, "site-1")
     request = InviteSite("site-1", "", 600, is_reissue=True, should_keep_cursors=True)
-    with monkeypatch.context() as patch:
-        mock_earlier_release(patch, lambda name: name == "hub-2")
-        for hub in network.hubs:
-            with pytest.raises(UnavailableError, match="Upgrade hub-2 first"):
-                invite_site(client, network.admin_kit, request, hub.name)
-    client.discover_members()
-    assert client.settings.get(Credential, "site-1") == credential
     invite_site(client, network.admin_kit, request, "hub-1")
     network.hubs[1].kill()
     with pytest.raises(UnavailableError, match="needs two hubs"):
@@ -238,14 +192,13 @@ def test_recovering_or_unchecked_hub_does_not_count_among_all_hubs_but_one(creat
             site.command.main(["reissue", *arguments, "--yes", "--keep-cursors"], standalone_mode=False)
 
 
-def test_dead_removal_goes_to_an_upgraded_hub_that_awaits_the_dead_one(start_network, monkeypatch):
+def test_dead_removal_ends_the_wait_of_a_restarted_hub(start_network):
     network = start_network(3, 0)
     network.hubs[2].kill()
     network.hubs[1].restart()
     wait_until(lambda: network.hubs[1].get_status().unanswered_hubs == ["hub-3"])
     wait_until(lambda: all(any(link.is_up for link in hub.get_status().links) for hub in network.hubs[:2]))
     network.hubs[1].wait_until_ready()
-    mock_earlier_release(monkeypatch, lambda name: name == "hub-1")
     client = NetworkClient.from_admin_kit(network.admin_kit, 30)
     remove_hub(client, RemoveHub("hub-3", is_dead=True, assume_no_rollback=True), 30, print)
     wait_until(lambda: not network.hubs[1].get_status().unanswered_hubs)

@@ -9,8 +9,6 @@ import pytest
 from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.settings import CapConsent, HubMember, Settings, StorageCap
 from replayhub.catalog.view import Totals
-from replayhub.errors import ConflictError
-from replayhub.hub.hub import Hub
 from replayhub.hub.retention.capacity import compute_excess, compute_limit, compute_prune_limit, create_limit_record
 from replayhub.transport.messages.admin import ListSettings, RemoveHub
 from replayhub.transport.messages.sync import Sync, SyncResponse
@@ -168,65 +166,13 @@ def test_replacement_of_a_dead_hub_neither_lowers_nor_raises_the_limit(hub_optio
     run_script(run_scenario, hub_count=4)
 
 
-@pytest.fixture
-def old_names(monkeypatch):
-    """The names of the hubs that report their state as release 0.1.0 does."""
-
-    def get_hub_state(hub, get_state=Hub.get_hub_state):
-        return msgspec.structs.replace(get_state(hub), time=None) if hub.name in old_names else get_state(hub)
-
-    old_names = set()
-    monkeypatch.setattr(Hub, "get_hub_state", get_hub_state)
-    return old_names
-
-
-def test_member_change_waits_for_a_hub_that_was_offline_during_the_upgrade(hub_options, old_names):
-    async def run_scenario(world):
-        cap = StorageCap(name="hub-2", cap_bytes=100_000)
-        await world.hubs[2].process.start_task(
-            world.hubs[2].node.retention._author.publish_settings([cap], "hub-2", "")
-        )
-        await world.wait_until_settled()
-        world.hubs[2].crash()
-        old_names.clear()
-        await restart_hubs(world.hubs[:2], hub_options, LARGE_CAP)
-        with pytest.raises(ConflictError, match="Upgrade hub-2"):
-            await add_hub(world, "hub-3")
-
-        await restart_hubs(world.hubs[2:], hub_options, LARGE_CAP)
-        world.hubs[2].crash()
-        await restart_hubs(world.hubs[:2], hub_options, LARGE_CAP)
-        await add_hub(world, "hub-3")
-
-    old_names.update(["hub-0", "hub-1", "hub-2"])
-    run_script(run_scenario)
-
-
-def test_changes_wait_for_the_upgrade_of_hubs_that_ignore_consent(hub_options, old_names):
-    async def run_scenario(world):
-        def get_published_cap():
-            return world.hubs[1].node.catalog.settings.get(StorageCap, "hub-0").cap_bytes
-
-        await world.wait_until(lambda: get_limit(world.hubs[0]))
-        old_names.add("hub-1")
-        await restart_hubs(world.hubs[:1], hub_options, LARGE_CAP | {"storage_cap": 400_000})
-        assert get_published_cap() == 100_000
-        with pytest.raises(ConflictError, match="Upgrade hub-1"):
-            await add_hub(world, "hub-3")
-
-        old_names.clear()
-        await world.wait_until(lambda: get_published_cap() == 400_000)
-
-    run_script(run_scenario)
-
-
 @pytest.mark.usefixtures("hub_options")
 def test_commands_receive_no_setting_type_of_the_limit():
     async def run_scenario(world):
         await world.wait_until(lambda: get_limit(world.hubs[0]))
         return {type(item).__name__ for item in await world.create_channel(world.hubs[0]).call(ListSettings())}
 
-    assert run_script(run_scenario) <= {"HubMember", "StorageCap", "Credential", "SiteRegistration"}  # As in 0.1.0.
+    assert run_script(run_scenario) <= {"HubMember", "StorageCap", "Credential", "SiteRegistration"}
 
 
 def create_settings(caps):

@@ -5,12 +5,9 @@ import asyncio
 import pytest
 
 from replayhub.catalog.settings import CapConsent, HubMember
-from replayhub.errors import NotFoundError
-from replayhub.hub.retention.paxos import PrunePaxos
 from tests.harness.caps import SMALL_CAP, add_hub, get_limit, remove_dead_hub, restart_hubs, save_at_site
 from tests.harness.scripted_world import run_script
 from tests.simulation.operator import SimulatedOperator
-from tests.simulation.test_cap_prunes import save_task
 
 
 async def restart_with_caps(world, caps):
@@ -48,38 +45,6 @@ def test_first_caps_set_a_limit_after_dead_removals_of_uncapped_hubs(hub_options
 
     hub_options.update({f"hub-{index}": {"storage_cap": None} for index in range(5)})
     run_script(run_scenario, hub_count=5)
-
-
-def test_hubs_of_the_previous_release_and_an_upgraded_majority_prune_the_excess_once(monkeypatch):
-    """The first two hubs follow the rule of 91a5c58: one peer's confirmation suffices."""
-    old_names, handle_prepare = {"hub-0", "hub-1"}, PrunePaxos.handle_prepare
-
-    async def refuse_other_release(quorum, principal, request):
-        if (quorum._node.name in old_names) != (principal.name in old_names):
-            raise NotFoundError("Unknown request.")
-        return await handle_prepare(quorum, principal, request)
-
-    can_propose = PrunePaxos.can_propose
-    monkeypatch.setattr(PrunePaxos, "handle_prepare", refuse_other_release)
-    monkeypatch.setattr(PrunePaxos, "can_propose", lambda self: self._node.name in old_names or can_propose(self))
-
-    async def run_scenario(world):
-        old_hubs = world.hubs[:2]
-        for hub in world.hubs:
-            hub.node.retention._compute_excess = lambda *_arguments, **_options: 0
-        await save_task(world, "brain", 10)
-        await save_task(world, "liver", 35)
-        for hub in old_hubs:
-            positions = hub.node.retention._index.sites["site-0"].tasks["brain"].positions
-            hub.node.retention._get_learned_positions = lambda positions=positions: asyncio.sleep(0, positions.copy())
-            hub.node.retention.quorum._count_required_peers = lambda: 1
-        world.partition_machines(old_hubs)
-        for hub in world.hubs:
-            del hub.node.retention._compute_excess
-        await asyncio.sleep(30)
-        assert 0 < len(world.oracle.pruned_ids) <= 7
-
-    run_script(run_scenario, hub_count=5, storage_cap=20_000)
 
 
 def test_limit_stays_after_the_previous_release_adopts_a_dead_removal():

@@ -17,7 +17,6 @@ from replayhub.catalog.settings import (
     TaskSchema,
 )
 from replayhub.errors import AuthenticationError, ConflictError, StorageFullError, UnavailableError
-from replayhub.hub.sites.credential_requests import CredentialRequests
 from replayhub.transport.messages.access import InviteSite, JoinSite, ReplaceOperatorToken, SetSiteAccess
 from replayhub.transport.messages.admin import AddHub, ListSettings
 from replayhub.transport.messages.safety import SetSchema, SetSchemaPolicy
@@ -44,7 +43,7 @@ async def leave_pending(world, hub, request):
 
 
 async def leave_final_replacement_pending(world, hub, token):
-    """Store the record that a hub of an earlier release writes for `kit reissue`: it is never provisional."""
+    """Store a replacement of the operator's token that is not provisional, and that ratifies no later grant."""
     [credential] = [item for item in hub.node.catalog.settings.get_all(Credential).values() if item.role == "operator"]
     succession = Succession((hub.node.clock.get_time(),), tuple(hub.node.catalog.settings.list_valid_nonces()))
     credential = replace(credential, token_hashes=(hash_token(token),), epoch=1, succession=succession)
@@ -147,13 +146,9 @@ def test_abandoned_operator_token_loses_to_the_confirmed_one():
 
 
 @pytest.mark.xfail(strict=True, raises=AuthenticationError, reason="Operator lock-out: the record looks completed.")
-@pytest.mark.parametrize("is_hub_upgraded", [True, False])
-def test_failed_reissue_by_an_earlier_command_loses_to_a_retry_with_another_token(is_hub_upgraded):
+def test_failed_replacement_that_is_not_provisional_loses_to_a_retry_with_another_token():
     async def script(world):
-        if is_hub_upgraded:
-            await leave_pending(world, world.hubs[0], ReplaceOperatorToken(hash_token("abandoned")))
-        else:
-            await leave_final_replacement_pending(world, world.hubs[0], "abandoned")
+        await leave_pending(world, world.hubs[0], ReplaceOperatorToken(hash_token("abandoned")))
         await world.create_channel(world.hubs[1]).call(ReplaceOperatorToken(hash_token("new")))
         await heal_partition(world)
         assert {hub.node.authenticate("new").role for hub in world.hubs} == {"operator"}
@@ -162,7 +157,7 @@ def test_failed_reissue_by_an_earlier_command_loses_to_a_retry_with_another_toke
 
 
 @pytest.mark.parametrize("has_peer", [True, False])
-def test_reissue_that_an_earlier_command_completes_by_using_its_token_beats_a_later_one(has_peer):
+def test_reissue_that_is_not_provisional_and_whose_token_is_used_beats_a_later_one(has_peer):
     async def script(world):
         await leave_pending(world, world.hubs[0], ReplaceOperatorToken(hash_token("new")))
         world.network.dropped_pairs.clear()
@@ -198,27 +193,7 @@ def test_failed_replacement_that_arrives_before_its_retry_voids_no_later_grant()
     run_script(script)
 
 
-@pytest.mark.parametrize(
-    "earlier_release_names",
-    [
-        (),
-        ("hub-x", "hub-y"),
-        pytest.param(
-            ("hub-1", "hub-2", "hub-x", "hub-y"),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="Void hub: no upgraded hub sets has_started."
-            ),
-        ),
-    ],
-)
-def test_void_hubs_drain_before_their_removal(monkeypatch, earlier_release_names):
-    announce_start = CredentialRequests.announce_start
-
-    async def announce_start_if_upgraded(access):
-        await (asyncio.Event().wait() if access._hub_name in earlier_release_names else announce_start(access))
-
-    monkeypatch.setattr(CredentialRequests, "announce_start", announce_start_if_upgraded)
-
+def test_void_hubs_drain_before_their_removal():
     async def script(world):
         original_hubs = list(world.hubs)
         await leave_final_replacement_pending(world, original_hubs[0], "new")

@@ -4,14 +4,12 @@ import asyncio
 import contextlib
 import logging
 
-import msgspec
 import pytest
 
 from replayhub.errors import ConflictError, UnavailableError
 from replayhub.transport.messages.admin import CatchUpCatalog, RemoveHub
 from replayhub.transport.messages.recovery import ExchangeDiskEvidence
 from replayhub.transport.messages.status import ListSegments
-from replayhub.transport.messages.sync import HubState
 from tests.harness import publish_saved, pull_segments
 from tests.harness.scripted_world import run_script
 from tests.simulation.test_removal_evidence import save_segment
@@ -157,25 +155,6 @@ def test_dead_hub_with_the_last_copy_is_not_removed_after_its_partner_is_rolled_
 
     with pytest.raises(ConflictError):
         run_script(run_scenario)
-
-
-@pytest.mark.parametrize("world", [3], indirect=True)
-def test_survivor_of_an_earlier_release_is_no_evidence_against_a_rollback(world):
-    upgraded, earlier, dead = world.hubs
-
-    def get_earlier_state():
-        fields = msgspec.structs.asdict(earlier.node.get_hub_state())
-        del fields["is_unconfirmed"]
-        return HubState(**fields)
-
-    earlier.node.sync._get_state = earlier.node.follower._get_own_state = get_earlier_state
-    dead.crash()
-    world.advance_time(30)
-
-    assert world.call_node(upgraded, CatchUpCatalog()) == [dead.name]
-    with pytest.raises(ConflictError, match="--assume-no-rollback"):
-        world.call_node(upgraded, RemoveHub(dead.name, is_dead=True))
-    world.call_node(upgraded, RemoveHub(dead.name, is_dead=True, assume_no_rollback=True))
 
 
 @pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")

@@ -87,7 +87,7 @@ def _iterate_possible_matches(hub: HubConnection, segment_filter: SegmentFilter)
     if segment_filter.since is None and segment_filter.until is None:
         yield from (page.segments for page in prefetch_pages(hub.call, ListSegments(segment_filter)))
         return
-    seen_ids = SegmentIdSet()  # A hub of an earlier release ignores `is_time_uncertain`, and repeats the matches.
+    seen_ids = SegmentIdSet()  # A segment with two adds can be in both listings.
     for item in (segment_filter, replace(segment_filter, is_time_uncertain=True)):
         for page in prefetch_pages(hub.call, ListSegments(item, may_omit_uncertain=True)):
             yield [entry for entry in page.segments if seen_ids.add_id(entry.id)]

@@ -20,8 +20,7 @@ def find_clock_problems(hubs: Collection[HubStatus], start_time: float, end_time
     """`hubs` answered between `start_time` and `end_time` of this host's clock."""
     offsets: defaultdict[str, list[float]] = defaultdict(list)
     for hub in hubs:
-        if hub.network_time is not None:
-            offsets[OWN_HOST].append(min(max(hub.network_time, start_time), end_time) - hub.network_time)
+        offsets[OWN_HOST].append(min(max(hub.network_time, start_time), end_time) - hub.network_time)
         for name, offset_seconds in hub.clock_offsets.items():
             offsets[name].append(offset_seconds)
     for name, samples in sorted(offsets.items()):
@@ -31,10 +30,9 @@ def find_clock_problems(hubs: Collection[HubStatus], start_time: float, end_time
 
 def convert_report_times(hub: HubStatus, start_time: float, end_time: float) -> None:
     """Convert the times at which `hub` received its sites' reports from its clock to this host's."""
-    if hub.network_time is not None:
-        hub_time = hub.network_time + hub.clock_offsets[hub.name]
-        for report in hub.sites:
-            report.time = min(max(hub_time, start_time), end_time) - abs(hub_time - report.time)
+    hub_time = hub.network_time + hub.clock_offsets[hub.name]
+    for report in hub.sites:
+        report.time = min(max(hub_time, start_time), end_time) - abs(hub_time - report.time)
 
 
 def compute_prune_cutoff(client: NetworkClient, until: float | None, min_age_seconds: float | None) -> float | None:
@@ -42,11 +40,9 @@ def compute_prune_cutoff(client: NetworkClient, until: float | None, min_age_sec
     if until is None and min_age_seconds is None:
         return None
     hubs = client.rank_hubs()
-    network_time, own_time = min(hub.network_time or 0.0 for hub in hubs), time.time()
-    if not network_time:
-        raise ConflictError("A hub does not report the network's time. Upgrade every hub before pruning by time.")
+    network_time, own_time = min(hub.network_time for hub in hubs), time.time()
     # A hub's time errs late, which is safe for a new segment. A prune needs a present that errs early.
-    readings = {name: (hub.network_time or 0.0) + offset for hub in hubs for name, offset in hub.clock_offsets.items()}
+    readings = {name: hub.network_time + offset for hub in hubs for name, offset in hub.clock_offsets.items()}
     hub_times = [readings.pop(hub.name) for hub in hubs]
     network_time = min(network_time, compute_time_bounds(hub_times, readings.values(), client.settings)[0])
     if (

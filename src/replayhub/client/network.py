@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import msgspec
 
@@ -38,16 +38,15 @@ def describe_state(status: HubStatus | SiteStatus) -> str:
 
 
 def _list_limitations(status: HubStatus) -> tuple[bool, ...]:
-    """Return whether a hub is not ready, reaches no peer, cannot list, and runs an earlier release: worst first."""
+    """Return whether a hub is not ready, reaches no peer, and cannot list: worst first."""
     has_peer = any(link.is_up for link in status.links)
-    return status.state != "ready", not has_peer, bool(status.unanswered_hubs), not status.supports_change_versions
+    return status.state != "ready", not has_peer, bool(status.unanswered_hubs)
 
 
 @dataclass(frozen=True)
 class HubConnection:
     name: str
     connection: NodeConnection
-    supports_change_versions: bool = False  # From the hub's status, if that was read.
 
     def call(self, request: Request[R]) -> R:
         """Send a query, and retry it until the timeout while the hub is unavailable."""
@@ -138,4 +137,4 @@ class NetworkClient:
         status = self.fetch_status(name) if name else self.rank_hubs()[0]
         if not is_serving(status):
             raise UnavailableError(f"{'The hub is not' if name else 'No hub is'} ready: {describe_state(status)}")
-        return replace(self.connect_to_hub(status.name), supports_change_versions=status.supports_change_versions)
+        return self.connect_to_hub(status.name)

@@ -59,15 +59,10 @@ def send_ordered_change(
     version, path = reserve_version(client.settings, kit_path, key), _get_version_path(kit_path, key)
     is_stored = _read_version(path) >= version
     result = hub.send_change(msgspec.structs.replace(request, version=version))
-    if hub.supports_change_versions and is_stored:
+    if is_stored:
         return result
     survey = fetch_settings_survey(client)
     is_winning, has_every_member = survey.has_winning_record(hub.name, key), len(survey.by_hub) == len(client.urls)
-    if not hub.supports_change_versions and not (is_winning and has_every_member):
-        raise UnavailableError(
-            f"{hub.name} made the change, but runs an earlier release, so an earlier change at another hub may "
-            "override it. Run the command again when an upgraded hub is ready, or when all hubs are connected."
-        )
     if not (is_winning and (has_every_member or survey.is_complete)):
         raise UnavailableError(
             f"{hub.name} made the change, but {path} cannot be written, so an earlier change at other hubs may "
@@ -100,8 +95,7 @@ def fetch_settings_survey(client: NetworkClient) -> SettingsSurvey:
     verified_names = {
         name
         for name, status in client.fetch_statuses().results.items()
-        # An earlier release, which lacks `supports_change_versions`, does not report `unanswered_hubs` either.
-        if is_serving(status) and not status.unanswered_hubs and status.supports_change_versions
+        if is_serving(status) and not status.unanswered_hubs
     }
     by_hub = probe_each(client.urls, lambda name: client.probe_hub(name, ListSettings()), PROBE_TIMEOUT_SECONDS)[0]
     return SettingsSurvey(by_hub, sorted(client.urls.keys() - (verified_names & by_hub.keys())))

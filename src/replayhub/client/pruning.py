@@ -15,7 +15,7 @@ from replayhub.client.fan_out import run_for_each
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.client.selectors import UsedNames
-from replayhub.errors import ConflictError, NotFoundError, UnavailableError
+from replayhub.errors import ConflictError, UnavailableError
 from replayhub.transport.messages.admin import (
     CatchUpCatalog,
     GetPrunePropagation,
@@ -126,11 +126,7 @@ class PrunePlan:
 
 def catch_up_catalog(hub: HubConnection) -> str | None:
     """Return None once `hub` lists every segment that was saved before this call, or else why it may not."""
-    try:
-        names = hub.call(CatchUpCatalog())
-    except NotFoundError:
-        return f"{hub.name} runs an earlier release, which cannot check its catalog. Upgrade it"
-    if names:
+    if names := hub.call(CatchUpCatalog()):
         return f"these hubs are down, not ready or cut off from {hub.name}: {', '.join(names)}. Reconnect them"
     return None
 
@@ -175,11 +171,11 @@ def check_abandoned_segments(client: NetworkClient, segment_filter: SegmentFilte
             f"Further segments that only removed hubs listed may match at {', '.join(site_names)}. Run 'replayhub hub "
             "import' for those hubs, or run 'replayhub list' at these sites and prune the matches by ID."
         )
-    unreported = [set(result.unreported_sites) for result in results.values() if result.unreported_sites is not None]
+    unreported = [set(result.unreported_sites) for result in results.values()]
     if unreported and not is_periodic and (site_names := sorted(set.intersection(*unreported))):
         raise ConflictError(
             "These sites may deliver matching segments that only removed hubs listed, and have not reported since the "
-            f"removal: {', '.join(site_names)}. Start, resume, upgrade or revoke them, and run the command again."
+            f"removal: {', '.join(site_names)}. Start, resume or revoke them, and run the command again."
         )
 
 

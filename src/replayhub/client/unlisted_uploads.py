@@ -27,7 +27,7 @@ class UnlistedUploads:
         """Raise unless every member has answered, and stores no such upload outside `selected_ids`."""
         if self.unanswered_hubs:  # An interrupted upload can have a single copy, so no hub can be skipped.
             raise UnavailableError(
-                "These hubs are down, not ready or not upgraded, and may keep unlisted uploads of the selected sites: "
+                "These hubs are down or not ready, and may keep unlisted uploads of the selected sites: "
                 f"{', '.join(self.unanswered_hubs)}. Run the command again when they answer."
             )
         if omitted_ids := sorted(item for item in self.segment_ids if item not in selected_ids):

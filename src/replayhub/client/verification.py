@@ -13,7 +13,7 @@ from replayhub.client.health import ABANDONMENT_REMEDY, describe_unanswered_hubs
 from replayhub.client.listing import iterate_pages
 from replayhub.client.network import HubConnection, NetworkClient, describe_state, is_serving
 from replayhub.client.pruning import list_abandoned_ids
-from replayhub.errors import NotFoundError, ReplayHubError, UnavailableError
+from replayhub.errors import ReplayHubError, UnavailableError
 from replayhub.transport.messages.admin import AuditCatalog, CountCopies, ScrubCatalog, ScrubReplicas
 from replayhub.transport.messages.status import HubStatus, SegmentFilter
 from replayhub.units import format_count
@@ -71,8 +71,6 @@ def _scrub_catalogs(
         try:
             if run_check(client.connect_to_hub(name), request, "record", show_progress).fault_count:
                 yield f"A page of the catalog of {name} is damaged. {remedy}."
-        except NotFoundError:  # A hub of an earlier release lacks this request.
-            continue
         except ReplayHubError as error:  # A hub that detects damage restarts, possibly before it answers.
             yield f"The catalog scrub of {name} did not finish. {error}"
 
@@ -172,11 +170,4 @@ def count_unreadable_without(client: NetworkClient, name: str, show_progress: Sh
         hub = client.select_ready_hub(name)
     except UnavailableError:
         hub = client.select_ready_hub()
-    if not hub.supports_change_versions:
-        for status in client.fetch_statuses().results.values():
-            if status.name != name and not is_serving(status):
-                raise UnavailableError(
-                    f"Do not stop {name} yet: {hub.name} runs an earlier release, which also counts the copies of "
-                    f"hubs that are not ready. {describe_state(status)}"
-                )
     return run_check(hub, CountCopies(required_count=1, excluded_hub=name), "segment", show_progress)

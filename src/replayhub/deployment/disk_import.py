@@ -130,9 +130,7 @@ class _Importer:
         self._show_progress = show_progress
         self._allowed_sites = allowed_sites
         self._incompleteness = catch_up_catalog(self._hub)
-        self._selectors = self._hub.call(ListPruneSelectors()) if self._hub.supports_change_versions else []
-        statuses = client.fetch_statuses().results
-        self._earlier_release_hubs = sorted(name for name, hub in statuses.items() if not hub.supports_change_versions)
+        self._selectors = self._hub.call(ListPruneSelectors())
 
     @contextlib.contextmanager
     def report_catalog_error(self) -> Iterator[None]:
@@ -173,11 +171,6 @@ class _Importer:
                     result.errors[segment_id] = (
                         "No hub lists it, and the disk's catalog does not name its publisher. Publish the file "
                         "again, or give up on it with 'replayhub prune'."
-                    )
-                elif self._earlier_release_hubs:
-                    result.errors[segment_id] = (
-                        "No hub lists it, and an earlier release would list it with the present time. "
-                        f"Upgrade {', '.join(self._earlier_release_hubs)}."
                     )
                 elif error := self._describe_recalls(disk.adds[segment_id].values(), excluded_sites):
                     result.errors[segment_id] = error

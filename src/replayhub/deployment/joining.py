@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from replayhub.catalog.settings import Credential
-from replayhub.client.network import HubConnection, NetworkClient
+from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import fetch_settings_survey, send_ordered_change
 from replayhub.config_files import load_toml, read_text, write_private_file
 from replayhub.deployment.config import NodeDirectory, SiteConfig
@@ -69,29 +69,17 @@ def invite_site(
     """Send `request` with the hash of a new token. Return the join code and its expiry time."""
     hub, token, kit = client.select_ready_hub(hub_name), create_token(), client.kit
     if request.should_keep_cursors:
-        _check_hubs_keep_cursors(client, hub)
         _check_credential_is_current(client, hub.name, request.name)
     request = msgspec.structs.replace(request, token_hash=hash_token(token))
     expiry_time = send_ordered_change(client, kit_path, hub, request, (Credential, request.name))
     return JoinCode(kit.network_id, request.name, client.urls[hub.name], kit.ca_certificate, token), expiry_time
 
 
-def _check_hubs_keep_cursors(client: NetworkClient, hub: HubConnection) -> None:
-    """A hub of an earlier release voids the site's report at any reissue, and no later reissue restores it."""
-    statuses, errors = client.fetch_statuses()
-    is_upgraded = {name: status.supports_change_versions for name, status in statuses.items()}
-    is_upgraded[hub.name] = hub.supports_change_versions
-    if outdated_names := sorted(name for name in is_upgraded if not is_upgraded[name]):
-        raise UnavailableError(
-            f"--keep-cursors needs upgraded hubs. Nothing was changed. Upgrade {', '.join(outdated_names)} first."
-        )
-    if errors and len(is_upgraded) == 1:  # A recovery reads all hubs but one, so it reads one of any two.
-        raise UnavailableError(f"--keep-cursors needs two hubs, but only {hub.name} answers. Nothing was changed.")
-
-
 def _check_credential_is_current(client: NetworkClient, hub_name: str, site_name: str) -> None:
     """`hub_name` trusts the reports of the token that it knows, which may precede the latest reissue or join."""
     survey = fetch_settings_survey(client)
+    if survey.by_hub.keys() <= {hub_name}:  # A recovery reads all hubs but one, so it reads one of any two.
+        raise UnavailableError(f"--keep-cursors needs two hubs, but only {hub_name} answers. Nothing was changed.")
     if hub_name in survey.by_hub and not survey.has_winning_record(hub_name, (Credential, site_name)):
         raise UnavailableError(
             f"{hub_name} lacks the latest reissue or join of {site_name}. Nothing was changed. "

@@ -161,14 +161,9 @@ def remove_hub(
 def cancel_drain(client: NetworkClient, name: str, reason: str) -> None:
     if is_removed(client, name):
         raise ConflictError(f"{name} is already removed. Run 'replayhub hub add' with a new name.")
-    if (status := _find_status(client, name)) is None:
+    if _find_status(client, name) is None:
         raise ConflictError(f"{name} is unreachable, and only a hub itself can cancel its drain. Start it.")
     client.connect_to_hub(name).send_change(CancelDrain(reason))
-    if not status.supports_change_versions:
-        raise UnavailableError(
-            f"{name} accepted the cancellation, but runs an earlier release, so its peers may still remove it. "
-            "Check 'replayhub status', or upgrade it and run this command again."
-        )
 
 
 def update_admin_kit(client: NetworkClient, kit_path: Path) -> None:
@@ -181,19 +176,11 @@ def _send_change(
     client: NetworkClient, request: AddHub | RemoveHub, show_progress: Callable[[str], None] = lambda _message: None
 ) -> None:
     """R12: the hub need not be ready, because a recovering hub may be waiting for this very change."""
-    hubs = client.rank_hubs(excluded_name=request.name)
-    needs_copy_check = isinstance(request, RemoveHub) and request.is_dead and not request.abandon_last_copies
-    checking_hubs = [hub for hub in hubs if needs_copy_check and hub.state == "ready" and hub.supports_change_versions]
-    hub = (checking_hubs or hubs)[0]
+    hub = client.rank_hubs(excluded_name=request.name)[0]
     if not any(link.is_up for link in hub.links) and len(client.fetch_statuses().results) == 1:
         raise UnavailableError(
             f"Only {hub.name} answers, and a change needs two hubs. Nothing was changed. Start another member. "
             "If its host is lost, prepare a copy of its directory with 'replayhub hub refresh'."
-        )
-    if needs_copy_check and not hub.supports_change_versions:
-        raise ConflictError(
-            f"{hub.name} runs an earlier release, which cannot rule out that {request.name} holds a last copy. "
-            "Nothing was changed. Run this command again when an upgraded hub is ready, or pass --abandon-last-copies."
         )
     while True:
         try:

@@ -20,27 +20,20 @@ def reissue_operator_kit(kit_path: Path, reason: str, timeout_seconds: float) ->
     """Resumes when it is repeated. The new kit is durable before the old one is void, so one of them always works."""
     kit_path = kit_path.resolve()
     next_path = kit_path.with_name(f"{kit_path.name}.next")
-    needs_confirmation = True
     if not (next_path.exists() and _is_accepted(next_path, timeout_seconds)):
         client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
         token = load_kit(next_path).token if next_path.exists() else create_token()
         write_kit(next_path, msgspec.structs.replace(client.kit, token=token, urls=client.urls))
-        hub = client.select_ready_hub()
-        hub.send_change(ReplaceOperatorToken(hash_token(token), reason, is_provisional=True))
-        needs_confirmation = hub.supports_change_versions
+        client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(token), reason, is_provisional=True))
     next_path.replace(kit_path)
-    if needs_confirmation:
-        _confirm_replacement(kit_path, reason, timeout_seconds)
+    _confirm_replacement(kit_path, reason, timeout_seconds)
 
 
 def _confirm_replacement(kit_path: Path, reason: str, timeout_seconds: float) -> None:
     """Only a token that is in `kit_path` is confirmed, so the token of an abandoned attempt never prevails over it."""
     try:
         client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
-        hub = client.select_ready_hub()
-        if not hub.supports_change_versions:
-            raise UnavailableError(f"{hub.name} runs an earlier release, and no upgraded hub is ready.")
-        hub.send_change(ReplaceOperatorToken(hash_token(client.kit.token), reason))
+        client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(client.kit.token), reason))
     except UnavailableError as error:
         raise UnavailableError(
             f"{kit_path} has a new token, which is not confirmed. Run the command again with this file. {error}"

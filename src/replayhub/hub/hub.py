@@ -369,7 +369,6 @@ class Hub(Node):
             is_counting_copies=bool(self.catalog.get_totals().live_count)
             and not (self.census.is_complete and self.scrubber.has_checked_sizes),
             storage_faults=self._list_storage_faults(),
-            supports_change_versions=True,
             repair_backlog_count=sum(group.replica_count for group in groups if group.is_due),
             is_accepting=self.replicas.is_accepting,
             network_time=network_time,

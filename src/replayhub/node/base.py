@@ -230,7 +230,7 @@ class Node(abc.ABC):
         if adds:
             raise InvalidRequestError(
                 f"The clocks disagreed when segment {adds[0].id} was saved, so it may be in the time range. "
-                "Upgrade the replayhub command, which then names all such segments, or select without a time."
+                "Set may_omit_uncertain and list such segments with is_time_uncertain, or select without a time."
             )
 
     def list_bootstrap_settings(self) -> list[AnySetting]:

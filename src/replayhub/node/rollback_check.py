@@ -10,7 +10,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 from replayhub.concurrency import gather_all, repeat_forever
-from replayhub.errors import NotFoundError, ReplayHubError
+from replayhub.errors import ReplayHubError
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.node.links import HubLink, HubLinks
 from replayhub.transport.messages.recovery import DiskState, RelayDiskInquiry, SwapDiskState, WitnessedDisk
@@ -69,7 +69,7 @@ class RollbackCheck:
         """If the direct answers do not suffice, collect the others with `send_inquiry`."""
         await self._links.changed.wait_until(lambda: self._has_attempted)
         while not self.is_confirmed:
-            with contextlib.suppress(ReplayHubError):  # The hub is unavailable, or not upgraded yet.
+            with contextlib.suppress(ReplayHubError):  # The hub is unavailable.
                 answers = await send_inquiry(RelayDiskInquiry(self._disk.get_version().incarnation))
                 for hub_name, witnessed in answers.items():
                     await self._check_answer(witnessed, hub_name)
@@ -124,9 +124,8 @@ class RollbackCheck:
         """A hub replaces only a state that this node has checked, so no lost response can erase the evidence."""
         expected = self._stored_states.get(link)
         while True:
-            state, witnessed = self._disk.get_state(), WitnessedDisk()
-            with contextlib.suppress(NotFoundError):  # A hub that is not upgraded yet stores no states.
-                witnessed = await link.channel.call(SwapDiskState(state, expected))
+            state = self._disk.get_state()
+            witnessed = await link.channel.call(SwapDiskState(state, expected))
             await self._check_answer(witnessed, link.name)
             if witnessed.stored is None or witnessed.stored == expected:
                 return state

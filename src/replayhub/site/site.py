@@ -200,8 +200,7 @@ class Site(Node):
             if names := ", ".join(self.recovery.list_unconfirmed_hubs()):
                 return (
                     f"is recovering, and must catch up with all hubs, because the rollback check of {names} lacks "
-                    f"answers, or is that of an earlier release. Start or remove the hubs that are down. "
-                    f"Outstanding: {awaited_names}"
+                    f"answers. Start or remove the hubs that are down. Outstanding: {awaited_names}"
                 )
             return f"is recovering, and must catch up with all hubs but one. Outstanding: {awaited_names}"
         if not self.rollback_check.is_complete:

@@ -70,7 +70,7 @@ class Membership:
         node.follower.is_sealed = self._is_seal_durable()
 
     async def handle_list_settings(self, _principal: Principal, _request: ListSettings) -> list[AnySetting]:
-        # The commands of earlier releases refuse a response with an unknown type.
+        # No command reads these, and `hub add` would write them into the new hub's node.json.
         omitted_types = CapConsent, RetentionLimit, PruneSelectors
         return [item for item in self._settings.list_settings() if not isinstance(item, omitted_types)]
 

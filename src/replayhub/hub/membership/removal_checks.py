@@ -71,8 +71,7 @@ class LastCopyCheck:
             raise ConflictError(
                 f"No known last copy is at stake: every listed segment has a copy without {dead_name}. "
                 f"But it has not answered since the start of {', '.join(names)}, which cannot list segments until it "
-                "does or is removed, or runs an earlier release that does not ask it. "
-                "It may hold the last copy of what a rollback to a snapshot removed there. "
+                "does or is removed. It may hold the last copy of what a rollback to a snapshot removed there. "
                 "Nothing was changed. If no hub was rolled back, pass --assume-no-rollback, which keeps all other "
                 f"checks. Otherwise, start {dead_name} or see 'Bring back segments from a removed hub' in the runbook."
             )

@@ -4,13 +4,12 @@ A request and its response have the same contents, so a link that only one side 
 """
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from replayhub.catalog.settings import Credential, HubMember
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
-from replayhub.errors import NotFoundError, ReplayHubError
+from replayhub.errors import ReplayHubError
 from replayhub.hub.recovery.disk_states import DiskStates
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
@@ -97,15 +96,14 @@ class DiskGossip:
     async def _restore_copies(self, link: HubLink) -> None:
         """A recovering hub may have lost states. It reads those of its peers before it counts as a witness again."""
         if self._node.disk.is_recovering:
-            with contextlib.suppress(NotFoundError):  # The peer is not upgraded yet.
-                await self._exchange_evidence(link, {}, needs_states=True)
+            await self._exchange_evidence(link, {}, needs_states=True)
 
     async def _follow_peer(self, link: HubLink) -> None:
         while True:
             await self._node.links.changed.wait_until(lambda: link.is_up)
             try:
                 await self._follow_session(link)
-            except ReplayHubError:  # The peer is starting, unreachable or not upgraded yet.
+            except ReplayHubError:  # The peer is starting or unreachable.
                 await asyncio.sleep(EXCHANGE_INTERVAL_SECONDS)
 
     async def _follow_session(self, link: HubLink) -> None:

@@ -72,9 +72,8 @@ class Retention:
     async def enforce_cap(self) -> None:
         if not self._node.is_ready:
             return  # Its catalog may lack prunes that have already removed the excess.
+        await self.caps.record_met_peers()
         await self.caps.publish_own_cap()
-        if self._catalog.settings.get_all(StorageCap):
-            self.quorum.start_release_probes()
         await self.caps.update_limit()
         if not await self._has_excess():
             self._own_vector_hash = None

@@ -1,6 +1,5 @@
 """Publishes this hub's storage cap and the network's limit, and lowers that limit where this prunes nothing (R10)."""
 
-import logging
 import math
 
 import msgspec
@@ -19,59 +18,23 @@ from replayhub.hub.retention.vote_forwarding import (
     relay_request,
 )
 from replayhub.node.base import Node
-from replayhub.node.links import HubLink, call_each
-from replayhub.node.placement import get_cap_bytes
+from replayhub.node.links import call_each
 from replayhub.transport.messages.retention import CapsConfirmation, ConfirmCurrentCaps
 from replayhub.transport.messages.status import GetStatus, HubStatus
 from replayhub.transport.service import Principal
 
-logger = logging.getLogger(__name__)
+_MET_HUBS_KEY = "upgraded_hubs"  # The peers that this disk has heard from, under the key of release 0.2.0.
 
 
 def plan_member_change(node: Node, member: HubMember) -> list[Setting]:
     """Return the settings to publish before `member`. Raise ConflictError if it needs `allow_shrink`."""
     if not node.catalog.settings.get_all(StorageCap):
         return []
-    if not member.allow_shrink:
-        if names := [name for name in _list_legacy_hubs(node) if name != member.name]:
-            raise ConflictError(
-                f"Release 0.1.0 may prune under its storage_cap when the members change. Upgrade {', '.join(names)} "
-                "first, and start any that is offline, or pass --allow-shrink."
-            )
-        if member.state == "leaving":
-            capacity.check_no_shrink(node.catalog, member.name, 0)
+    if member.state == "leaving" and not member.allow_shrink:
+        capacity.check_no_shrink(node.catalog, member.name, 0)
     if member.state == "active":
         return [StorageCap(name=member.name, cap_bytes=0)]  # Whichever cap the new hub starts with is then a raise.
     return _plan_limit_protection(node, member.name)
-
-
-def _ignores_consent(link: HubLink) -> bool:
-    """Return whether the hub runs release 0.1.0, which sends no `time` and prunes by whichever caps it sees."""
-    return link.state is not None and link.state.time is None
-
-
-def _read_upgraded_names(node: Node) -> set[str]:
-    return node.database.get_value("upgraded_hubs", set[str]) or set()
-
-
-def _list_consent_publishers(node: Node) -> set[str]:
-    """Return the hubs that have published their own `CapConsent`, which release 0.1.0 never does."""
-    # R10: another hub publishes a member's first consent only with its drain or removal.
-    settings = node.catalog.settings
-    members = settings.get_all(HubMember).values()
-    undrained_names = {member.name for member in members if member.state == "active" and not member.cancellation_count}
-    return undrained_names & settings.get_all(CapConsent).keys()
-
-
-def _list_legacy_hubs(node: Node) -> list[str]:
-    """Return the peers that run release 0.1.0, and those of an unknown release with a published cap to prune by."""
-    upgraded_names = _read_upgraded_names(node) | _list_consent_publishers(node)
-    return [
-        link.name
-        for link in node.links
-        if _ignores_consent(link)
-        or (link.state is None and link.name not in upgraded_names and get_cap_bytes(node.catalog.settings, link.name))
-    ]
 
 
 def _plan_limit_protection(node: Node, hub_name: str) -> list[Setting]:
@@ -117,8 +80,7 @@ class CapPublisher:
         self._index = index
         self._cap = cap
         self._intact_generation = None if node.disk.is_recovering else node.disk.generation
-        self._upgraded_names = _read_upgraded_names(node)
-        self._awaited_names: list[str] = []
+        self._met_names = node.database.get_value(_MET_HUBS_KEY, set[str]) or set()
         self._next_relay_time = 0.0
 
     def is_published(self) -> bool:
@@ -145,24 +107,15 @@ class CapPublisher:
         return any(capacity.get_bound(hub.retention.limit_bytes) <= limit_bytes for hub in hubs)
 
     async def publish_own_cap(self) -> None:
-        """R10: any new cap, even a higher one, can make release 0.1.0 prune, so it waits until no member runs that."""
-        links = list(self._node.links)
-        upgraded_names = self._upgraded_names | {
-            item.name for item in links if item.state and not _ignores_consent(item)
-        }
-        if upgraded_names != self._upgraded_names:
-            await self._node.database.set_value("upgraded_hubs", sorted(upgraded_names))
-            self._upgraded_names = upgraded_names
-        if self.is_published():
-            return
-        names = _list_legacy_hubs(self._node)
-        if not names:
+        if not self.is_published():
             cap = msgspec.structs.replace(self._cap, is_restored=self._may_be_outdated())
             changes = [*_plan_limit_protection(self._node, cap.name), cap]
             await self._author.publish_settings(changes, self._cap.name, "storage_cap in hub.toml")
-        elif names != self._awaited_names:
-            logger.info("storage_cap is published once these hubs run a release after 0.1.0: %s.", ", ".join(names))
-        self._awaited_names = names
+
+    async def record_met_peers(self) -> None:
+        if new_names := {link.name for link in self._node.links if link.state} - self._met_names:
+            await self._node.database.set_value(_MET_HUBS_KEY, sorted(self._met_names | new_names))
+            self._met_names |= new_names
 
     def _may_be_outdated(self) -> bool:
         """Return whether the configured cap may predate the published one. A hub's first cap reverts no other."""
@@ -224,7 +177,7 @@ class CapPublisher:
 
     def _awaits_rollback_witness(self) -> bool:
         """R11: a peer that this hub has ever met may be the only one with adds that a rollback took from this hub."""
-        return not self._upgraded_names.isdisjoint(self._node.rollback_check.list_unanswered_hubs())
+        return not self._met_names.isdisjoint(self._node.rollback_check.list_unanswered_hubs())
 
     async def _fits_limit(self, caps: capacity.Caps) -> bool:
         async with self._index.hold_current() as totals:

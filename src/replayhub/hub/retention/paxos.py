@@ -4,13 +4,11 @@ The list of victims is one Paxos register. A cap prune is always a prefix of a l
 list is replaced only once it is pruned. A hub that repeats a prune of which it has not heard thus selects the same IDs.
 """
 
-import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 from replayhub.catalog.database import Transaction
-from replayhub.catalog.settings import StorageCap
 from replayhub.concurrency import Signal, get_time
-from replayhub.errors import ReplayHubError, UnavailableError
+from replayhub.errors import UnavailableError
 from replayhub.hub.retention.capacity import get_current_caps
 from replayhub.hub.retention.vote_forwarding import RELAY_PROBE_INTERVAL_SECONDS, Answer, collect_answers, relay_request
 from replayhub.node.base import Node
@@ -20,26 +18,15 @@ from replayhub.transport.messages.retention import Ballot, CapPruneVote, Prepare
 from replayhub.transport.service import Principal
 
 _VOTE_KEY = "cap_prune_vote"
-_VOTING_HUBS_KEY = "cap_prune_voting_hubs"
-PROBE_INTERVAL_SECONDS = 5.0
+_PROBE_BALLOT = (0, 0)  # It supersedes no ballot.
 
 
 class PrunePaxos:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._highest_round = 0
-        self._voting_names = node.database.get_value(_VOTING_HUBS_KEY, set[str]) or set()
-        self._next_probe_times: dict[str, float] = {}
         self._indirect_names: set[str] = set()  # The voters that answered the latest probe through other hubs.
         self._next_relay_time = 0.0
-
-    def start_release_probes(self) -> None:
-        """Find out which peers run a release that votes. Earlier ones do not answer `PrepareCapPrune`."""
-        for link in self.list_ready_peers():
-            is_due = get_time() >= self._next_probe_times.get(link.name, 0.0)
-            if is_due and self._may_prune_without_majority(link):
-                self._next_probe_times[link.name] = get_time() + PROBE_INTERVAL_SECONDS
-                self._node.start_task(self._probe_voters([link], []))
 
     async def probe_indirect_voters(self) -> None:
         """If the hubs that this one dials do not suffice for a proposal, find out which other voters they reach."""
@@ -49,15 +36,8 @@ class PrunePaxos:
         elif get_time() >= self._next_relay_time:
             self._next_relay_time = get_time() + RELAY_PROBE_INTERVAL_SECONDS
             names = [link.name for link in self._node.links if caps[link.name] != 0]
-            self._indirect_names = await self._probe_voters(links, names) - {link.name for link in links}
-
-    async def _probe_voters(self, links: Sequence[HubLink], relay_names: Sequence[str]) -> set[str]:
-        names = set(await collect_answers(links, PrepareCapPrune((0, 0)), relay_names))  # It supersedes no ballot.
-        if not names <= self._voting_names:
-            self._voting_names |= names
-            with contextlib.suppress(ReplayHubError):  # The next process repeats the probe.
-                await self._node.database.set_value(_VOTING_HUBS_KEY, sorted(self._voting_names))
-        return names
+            answers = await collect_answers(links, PrepareCapPrune(_PROBE_BALLOT), names)
+            self._indirect_names = answers.keys() - {link.name for link in links}
 
     def _list_voter_names(self) -> set[str]:
         """Return the other voters that answer, directly or through other hubs."""
@@ -66,20 +46,12 @@ class PrunePaxos:
             name for name in self._indirect_names if caps[name] != 0
         }
 
-    def _may_prune_without_majority(self, link: HubLink) -> bool:
-        cap = self._node.catalog.settings.get(StorageCap, link.name)
-        has_started = cap is None or cap.cap_bytes != 0
-        return has_started and link.name not in self._voting_names
-
     def list_ready_peers(self) -> list[HubLink]:
         """Return the other voters that answer. The voters are the active hubs, except those that have yet to start."""
         caps, links = get_current_caps(self._node.catalog.settings), self._node.links.list_reachable()
         return [link for link in links if caps[link.name] != 0 and link.state and link.state.is_ready]
 
     def can_propose(self) -> bool:
-        # R10: two hubs of an earlier release confirm each other's prunes, and would select other victims.
-        if sum(map(self._may_prune_without_majority, self._node.links)) > 1:
-            return False
         is_voter = get_current_caps(self._node.catalog.settings)[self._node.name] != 0
         return is_voter and self._may_vote() and len(self._list_voter_names()) >= self._count_required_peers()
 
@@ -101,7 +73,7 @@ class PrunePaxos:
 
     async def store_vote(self, ballot: Ballot, victim_ids: list[str] | None = None) -> CapPruneVote:
         """Promise `ballot` and accept any `victim_ids`, unless a higher ballot is promised. Return the durable vote."""
-        if ballot != (0, 0) and not self._may_vote():  # (0, 0) is the probe of `_probe_voters`.
+        if ballot != _PROBE_BALLOT and not self._may_vote():
             raise UnavailableError(f"{self._node.name} cannot vote before its rollback check has more answers.")
 
         def update_vote(transaction: Transaction) -> CapPruneVote:

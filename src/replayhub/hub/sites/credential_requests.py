@@ -148,7 +148,7 @@ class CredentialRequests:
         return Empty()
 
     async def announce_start(self) -> None:
-        """Set `has_started` for added hubs as soon as they can take replicas. Earlier releases do not set their own."""
+        """Set `has_started` for added hubs as soon as they can take replicas."""
         await self._links.changed.wait_until(self._list_unannounced_hubs)
         credentials = [msgspec.structs.replace(item, has_started=True) for item in self._list_unannounced_hubs()]
         await self._author.publish_settings(credentials, self._hub_name, "first start")

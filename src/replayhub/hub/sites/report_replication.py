@@ -4,7 +4,7 @@ import asyncio
 import logging
 
 from replayhub.concurrency import gather_all
-from replayhub.errors import NotFoundError, ReplayHubError
+from replayhub.errors import ReplayHubError
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
@@ -52,8 +52,6 @@ class ReportReplicator:
             try:
                 if copy := await link.channel.call(CopySiteReport(site_name)):
                     await self._reports.adopt_copy(site_name, copy)
-            except NotFoundError:  # The peer runs an earlier release.
-                break
             except ReplayHubError as error:
                 logger.info("Cannot copy the report of %s from %s: %s", site_name, link.name, error)
                 if copy is None:  # The request failed. Each further one could take a full timeout.

@@ -60,7 +60,7 @@ class ListRefusedReplicas(Request[list[str]]):
 class AbandonedSegments(msgspec.Struct):
     ids: list[str]
     truncated_sites: list[str]  # These may list more than their reports name.
-    unreported_sites: list[str] | None = None  # No report since the removal. An earlier release cannot tell.
+    unreported_sites: list[str]  # No report since the removal.
 
 
 class ListAbandonedSegments(Request[AbandonedSegments]):

@@ -42,7 +42,7 @@ class SurveyReplicas(Request[Holdings]):
 
     ids: SegmentIds
     should_recheck: bool = False  # A copy may have gone, so the hub schedules its own check of these replicas.
-    should_open_files: bool = False  # A file that cannot be opened does not count. Earlier releases ignore this.
+    should_open_files: bool = False  # A file that cannot be opened does not count.
 
 
 class VouchForReplicas(Request[Holdings]):

@@ -131,7 +131,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     sites: list[ReportedSite]  # For operators only.
     retention: RetentionStatus = msgspec.field(default_factory=RetentionStatus)
     is_accepting: bool = True  # It has space for replicas, and is not leaving.
-    network_time: Timestamp | None = None
+    network_time: Timestamp = 0.0
     clock_offsets: dict[str, float] = {}  # By how many seconds this hub and each site are ahead of `network_time`.
     lost_count: int = 0  # Segments that this hub should hold, and of which no member has a copy.
     lost_ids: list[str] = []  # The first MAX_NAMED_LOST_COUNT of them.
@@ -140,7 +140,6 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     reclaimable_cache_bytes: int = 0  # `cache_bytes` if the cache is on the file system of the replicas.
     is_counting_copies: bool = False  # `under_replicated_count` and `lost_count` may still be too low.
     storage_faults: list[str] = []  # Sentences on what keeps the hub from checking or repairing replicas.
-    supports_change_versions: bool = False  # Earlier releases ignore `version` and `is_provisional` in a request.
     unreported_seconds: dict[str, float] = {}  # For how long each joined site has had no valid report. Operators only.
     unanswered_hubs: list[str] = []  # It lists nothing until these have answered its rollback check (R11).
     recovery_fault: str | None = None  # Why its recovery cannot end, although every member has answered.
@@ -218,4 +217,4 @@ class ListSegments(Request[SegmentPage]):
     filter: SegmentFilter = SegmentFilter()
     page_token: str | None = None  # Valid only at the node that issued it.
     hub: Name | None = None  # A site forwards the request to this hub.
-    may_omit_uncertain: bool = False  # The caller handles `is_time_uncertain`, which earlier releases do not.
+    may_omit_uncertain: bool = False  # Without it, a page that would omit a possible match is refused.

@@ -32,8 +32,7 @@ class HubState(msgspec.Struct, frozen=True):
     unavailable_count: Count = 0  # The length of its `ListUnavailableSegments`.
     lost_count: Count = 0  # The lost ones among those.
     peer_unavailable_counts: dict[str, tuple[Count, Count]] = {}  # Both counts of each reachable peer, unless 0.
-    # R11: a hub that could reveal a rollback of its disk has not answered yet. Earlier releases do not ask all hubs.
-    is_unconfirmed: bool = True
+    is_unconfirmed: bool = True  # R11: a hub that could reveal a rollback of its disk has not answered yet.
     is_salvaging: bool = False  # R12: its damaged catalog may hold records that it has yet to offer.
     is_joining: bool = False  # It was added, and is in the first recovery of its first disk.
 
