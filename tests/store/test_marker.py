@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from replayhub.migrations.marker_format import is_directory_stale
 from replayhub.store.data_directory import DataDirectory
 
 BACKUP_COUNT, LATEST_COUNT = 1, 2
@@ -70,7 +71,7 @@ def test_version_1_marker_is_evaluated_and_replaced(tmp_path, command, is_stale)
     (tmp_path / "data/marker").write_bytes(content)
     run_shell(tmp_path, command)
     with open_directory(tmp_path) as directory:
-        assert directory.marker.is_stale(BACKUP_COUNT) == is_stale
+        assert is_directory_stale(directory.path, directory.marker, BACKUP_COUNT) == is_stale
         directory.marker.record_commit(LATEST_COUNT)
         run_shell(tmp_path, METADATA_CHANGES[0])
         assert not directory.marker.is_stale(LATEST_COUNT)

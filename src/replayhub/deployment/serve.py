@@ -38,6 +38,7 @@ from replayhub.deployment.schema_files import load_export_schemas
 from replayhub.errors import ConfigurationError, InvalidRequestError, ReplayHubError, StorageFullError
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.migrations.catalog_format import migrate_catalog
+from replayhub.migrations.marker_format import is_directory_stale
 from replayhub.migrations.owner_inference import OwnerInference
 from replayhub.migrations.quarantine import restore_quarantined_files
 from replayhub.monitoring.loop_lag import measure_loop_lag
@@ -311,7 +312,7 @@ class _NodeProcess:
         with contextlib.closing(self._open_database()) as database:
             self._ownership.check_database(database)
             restore_quarantined_files(durable_volume, None if self._ownership.is_hub else read_unsaved_sizes(database))
-            is_disk_stale = data.marker.is_stale(database.commit_count)
+            is_disk_stale = is_directory_stale(data.path, data.marker, database.commit_count)
             if is_disk_stale and self._ownership.is_hub:  # This includes every start that follows `copy_for_salvage`.
                 database.truncate_dropped_frames()
             yield Environment(

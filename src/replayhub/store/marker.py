@@ -22,8 +22,6 @@ REPLACEMENT_INTERVAL_SECONDS = 0.25
 
 _NUMBER = struct.Struct("<Q")
 _HEADER = struct.Struct("<QQ")  # Version, commit count. Three fingerprints follow.
-_VERSION_1 = struct.Struct("<QQQQd")  # Version, inode number and change time of `identity`, commit count, write time.
-_VERSION_1_WRITE_SECONDS = 1.0
 
 # From statx(2), for which Python has no wrapper.
 _AT_FDCWD = -100
@@ -52,9 +50,6 @@ class Marker:
 
     def is_stale(self, commit_count: int) -> bool:
         """Return whether a database with `commit_count` commits may lack something that this node acknowledged."""
-        content = self._path.read_bytes() if self._path.exists() else b""
-        if len(content) == _VERSION_1.size:
-            return self._is_version_1_stale(content, commit_count)
         verified_count = self.read_verified_commit_count()
         return verified_count is None or verified_count > commit_count
 
@@ -69,19 +64,6 @@ class Marker:
 
     def read_commit_count(self) -> int:
         return int.from_bytes(os.pread(self._identity_descriptor, _NUMBER.size, 0), "little")
-
-    def _is_version_1_stale(self, content: bytes, commit_count: int) -> bool:
-        """Apply the rule of the release that wrote the marker. The first commit replaces it."""
-        *fingerprint, recorded_count, write_time = _VERSION_1.unpack(content)
-        marker, identity = self._path.stat(), os.fstat(self._identity_descriptor)
-        # A power loss can keep a write's change time without its content, so only a change since the boot counts.
-        boot_time = time.clock_gettime(time.CLOCK_REALTIME) - time.clock_gettime(time.CLOCK_BOOTTIME)
-        return bool(
-            marker.st_mtime_ns != marker.st_ctime_ns
-            or marker.st_ctime > max(boot_time, write_time + _VERSION_1_WRITE_SECONDS)
-            or fingerprint != [1, identity.st_ino, identity.st_ctime_ns]
-            or recorded_count > commit_count
-        )
 
     def _encode_marker(self, marker_path: Path, commit_count: int) -> bytes:
         return _HEADER.pack(MARKER_VERSION, commit_count) + self._fingerprints + _read_fingerprint(marker_path)
