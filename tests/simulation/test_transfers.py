@@ -227,7 +227,7 @@ async def test_pings_overlap_unless_a_slow_transfer_is_progressing(fault, expect
     poll = Mock(side_effect=UnreachableError("Timeout."))
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(
-            CatalogFollower(None, None, None).follow_hub(silent_hub, poll, site.monitor.is_saturated), 10
+            CatalogFollower(None, None, None, None).follow_hub(silent_hub, poll, site.monitor.is_saturated), 10
         )
     assert len(pings) in expected_counts
     await cancel_tasks([upload])

@@ -120,7 +120,9 @@ class Hub(Node):
         self.retention = enforcer.Retention(
             self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
         )
-        self.membership = changes.Membership(self, self.author, self.replicas, self.sync, self.surveyor)
+        self.membership = changes.Membership(
+            self, self.author, self.replicas, self.sync, self.surveyor, self._handle_get_status
+        )
         create_pool = functools.partial(AdmissionPool, generator=environment.random)
         self.upload_pool = create_pool("uploads", slot_count=48, client_slot_count=16)
         self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)

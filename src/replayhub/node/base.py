@@ -18,6 +18,7 @@ from replayhub.errors import ConflictError, InvalidRequestError, NotFoundError, 
 from replayhub.node.audit import CatalogAuditor
 from replayhub.node.clock import NetworkClock
 from replayhub.node.disk_identity import DiskIdentity
+from replayhub.node.drain_seal import DrainSeal
 from replayhub.node.environment import Environment
 from replayhub.node.fetcher import SegmentFetcher
 from replayhub.node.follower import CatalogFollower
@@ -62,7 +63,8 @@ class Node(abc.ABC):
         self.disk = DiskIdentity(environment, self.links.changed)
         self.rollback_check = RollbackCheck(self.disk, self.links)
         self.clock = NetworkClock(name, environment.get_wall_time, self.links)
-        self.follower = CatalogFollower(self.catalog, self.get_hub_state, environment.get_wall_time)
+        self.drain_seal = DrainSeal(self.database, self.disk)
+        self.follower = CatalogFollower(self.catalog, self.drain_seal, self.get_hub_state, environment.get_wall_time)
         self.auditor = CatalogAuditor(self.catalog, self.links, environment.random)
         self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking)
         cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking)

@@ -16,6 +16,7 @@ from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Run
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ConfigurationError, ReplayHubError, UnreachableError
+from replayhub.node.drain_seal import DrainSeal
 from replayhub.node.links import CompletedSync, HubLink
 from replayhub.transport.messages.sync import HubSignature, HubState, Ping, Sync, SyncResponse
 
@@ -43,15 +44,23 @@ class PeerChecks(Protocol):
 
 class CatalogFollower:
     def __init__(
-        self, catalog: Catalog, get_own_state: Callable[[], HubState | None], get_wall_time: Callable[[], float]
+        self,
+        catalog: Catalog,
+        seal: DrainSeal,
+        get_own_state: Callable[[], HubState | None],
+        get_wall_time: Callable[[], float],
     ) -> None:
-        self.is_sealed = False  # R13: a drained hub takes no more records, so it is never a new record's second copy.
         self.peer_checks: PeerChecks | None = None
         self._needs_signature: dict[str, bool] = {}
         self._catalog = catalog
+        self._seal = seal
         self._get_own_state = get_own_state
         self._get_wall_time = get_wall_time
         self._timeouts: dict[str, float] = {}
+
+    @property
+    def is_sealed(self) -> bool:
+        return self._seal.is_sealed
 
     async def follow_hub(
         self,

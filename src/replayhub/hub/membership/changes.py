@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Set
+from collections.abc import Awaitable, Callable, Set
 
 import msgspec
 
@@ -54,10 +54,18 @@ CANCELLATION_DELAY_SECONDS = 3.0  # Lets the loser of a race cancel first, after
 
 class Membership:
     def __init__(
-        self, node: Node, author: RecordWriter, replicas: ReplicaStore, sync: AntiEntropy, surveyor: Surveyor
+        self,
+        node: Node,
+        author: RecordWriter,
+        replicas: ReplicaStore,
+        sync: AntiEntropy,
+        surveyor: Surveyor,
+        get_own_status: Callable[[Principal, GetStatus], Awaitable[HubStatus]],
     ) -> None:
         self._node = node
         self._settings = node.catalog.settings
+        self._seal = node.drain_seal
+        self._get_own_status = get_own_status
         self._author = author
         self._replicas = replicas
         self._sync = sync
@@ -67,7 +75,6 @@ class Membership:
         self._drain: HubMember | None = None  # The record of the drain that the next two attributes describe.
         self._exchange_counts: dict[str, int] = {}  # When this hub learned of it.
         self._last_feasible_time = 0.0
-        node.follower.is_sealed = self._is_seal_durable()
 
     async def handle_list_settings(self, _principal: Principal, _request: ListSettings) -> list[AnySetting]:
         # No command reads these, and `hub add` would write them into the new hub's node.json.
@@ -155,7 +162,7 @@ class Membership:
         links = [link for link in node.links if link.name in names]
         statuses = list((await call_each(links, GetStatus(), STATUS_TIMEOUT_SECONDS)).values())
         if node.name in names:
-            statuses.append(await node.routes[GetStatus].handle(Principal(name=node.name, role="hub"), GetStatus()))
+            statuses.append(await self._get_own_status(Principal(name=node.name, role="hub"), GetStatus()))
         return [status for status in statuses if isinstance(status, HubStatus)]
 
     async def handle_cancel_drain(self, principal: Principal, request: CancelDrain) -> Empty:
@@ -166,7 +173,7 @@ class Membership:
         """R13: only a leaving hub itself cancels, and only before its seal, so no peer removes it as drained later."""
         async with self._seal_lock:
             member = self._settings.get_all(HubMember)[self._node.name]
-            if self._node.follower.is_sealed or member.state == "removed":
+            if self._seal.is_sealed or member.state == "removed":
                 raise ConflictError(f"{member.name} has finished draining, so its removal cannot be cancelled.")
             # An active hub writes the record too, because its drain may not have reached it. Only this hub raises
             # `cancellation_count`, so the record overrides every drain that was requested before it.
@@ -186,7 +193,7 @@ class Membership:
 
     def is_drained(self) -> bool:
         """R13: a sealed hub holds no replica and takes no record, so it may go once two members hold its records."""
-        if not self._node.follower.is_sealed or not self._is_seal_durable():
+        if not self._seal.is_sealed or not self._seal.is_durable():
             return False
         active_names, stored_heads = self._list_active_names(), self._sync.get_stored_heads()
         holders = [link for link in self._node.links if link.heads and covers(link.heads, stored_heads)]
@@ -197,11 +204,9 @@ class Membership:
     async def advance_departures(self, report_copier: ReportReplicator) -> None:
         """Advance this hub's own drain, and remove the peers that report that they are drained."""
         node = self._node
-        if node.disk.is_recovering:
-            node.follower.is_sealed = False
-        elif not self._replicas.is_active and not self._is_seal_durable():
+        if not node.disk.is_recovering and not self._replicas.is_active and not self._seal.is_durable():
             await self._advance_drain()
-        if node.follower.is_sealed:  # It takes no records, so only its peers' reports show it a later removal.
+        if self._seal.is_sealed:  # It takes no records, so only its peers' reports show it a later removal.
             node.rollback_check.skip_hubs(self._sync.get_reported_removals())
         for link in list(node.links):
             member = self._settings.get(HubMember, link.name)
@@ -230,8 +235,7 @@ class Membership:
             await self._cancel_drain(node.name, reason)
         async with self._seal_lock:
             if self._settings.get(HubMember, node.name) == member and self._may_seal():
-                node.follower.is_sealed = True  # First, so that no merge commits after the seal.
-                await node.database.set_value("sealed_generation", node.disk.generation)
+                await self._seal.seal_catalog()
 
     async def _find_cancellation_reason(self, member: HubMember) -> str | None:
         for other in self._settings.list_members():
@@ -264,6 +268,3 @@ class Membership:
 
     def _list_active_names(self) -> set[str]:
         return {member.name for member in self._settings.list_members() if member.state == "active"}
-
-    def _is_seal_durable(self) -> bool:
-        return self._node.database.get_value("sealed_generation", int) == self._node.disk.generation
