@@ -55,6 +55,8 @@ def load_toml(path: Path, config_type: type[S]) -> S:
         table: dict[str, Any] = tomllib.loads(text)
     except tomllib.TOMLDecodeError as error:
         remedy = 'Quote text, as in key = "27 TB".'
+        if text.lstrip().startswith("```"):
+            remedy = "Delete the lines with ```, which were pasted with the content."
         if not text.isascii():
             remedy += " Retype any pasted no-break spaces or curly quotes."
         raise ConfigurationError(f"{path} is not valid TOML: {error}. {remedy}") from error

@@ -9,7 +9,8 @@ from replayhub.cli.output import escape_text
 from replayhub.errors import ReplayHubError
 
 _COMMAND_NAMES = (
-    "agent audit demo doctor experiment hub init kit list outbox prune publish pull schema site status up verify"
+    "agent audit demo deploy-files doctor experiment hub init kit list "
+    "outbox prune publish pull schema site status up verify"
 )
 
 
@@ -21,7 +22,7 @@ class _RootGroup(click.Group):
         if cmd_name not in self.list_commands(ctx):
             return None
         module_name = "listing" if cmd_name == "list" else cmd_name  # A submodule `list` would shadow the builtin here.
-        return cast("click.Command", importlib.import_module(f"replayhub.cli.{module_name}").command)
+        return cast("click.Command", importlib.import_module(f"replayhub.cli.{module_name.replace('-', '_')}").command)
 
     def invoke(self, ctx: click.Context) -> Any:
         try:

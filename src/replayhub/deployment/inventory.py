@@ -56,7 +56,10 @@ class Inventory(msgspec.Struct):
                 raise ConfigurationError(f"The inventory uses {value!r} for {count} nodes. Make it unique.")
         for site in self.sites:
             if site.preferred_hub not in {None, *(hub.name for hub in self.hubs)}:
-                raise ConfigurationError(f"The preferred_hub of {site.name}, {site.preferred_hub}, is not listed.")
+                raise ConfigurationError(
+                    f"The preferred_hub of {site.name}, {site.preferred_hub!r}, is not listed. "
+                    f"Use one of {', '.join(hub.name for hub in self.hubs)}."
+                )
 
 
 def create_local_inventory(hub_count: int, site_count: int, base_port: int = DEFAULT_BASE_PORT) -> Inventory:
