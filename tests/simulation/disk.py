@@ -23,6 +23,10 @@ class Inode:
         """Return the bytes that the file's ID hashes. Every check of a file's content uses this method."""
         return self.data
 
+    def flip_bit(self):
+        """Damage the last byte, which no header check reads."""
+        self.data = self.data[:-1] + bytes([self.data[-1] ^ 1])
+
 
 @dataclass
 class Directory:

@@ -59,7 +59,7 @@ def run_flip(seed):
         description = flip_catalog_bit(world, machine, state)
         await world.start_machines()
         live_ids += await world.save_segments(3)
-        await world._check_learning_is_complete(agent)
+        await world.check_learning_is_complete(agent)
         machine.crash()  # A running node may have had the intact page in its cache.
         await world.start_machines()
         await asyncio.sleep(6)

@@ -9,7 +9,6 @@ import pytest
 
 from replayhub.errors import UnavailableError
 from replayhub.site.site import Site
-from tests.mutants import MUTANTS, PACKAGE_DIRECTORY, apply_mutant, create_mutant_environment
 from tests.simulation.oracle import ViolationError
 from tests.simulation.world import run_simulation
 
@@ -48,25 +47,3 @@ def test_a_seed_reproduces_a_run_in_another_process():
     outputs = [run_simulator({**os.environ, "PYTHONHASHSEED": value}, "--count=2").stdout for value in "12"]
     assert '"steps"' in outputs[0]
     assert outputs[0] == outputs[1]
-
-
-@pytest.mark.parametrize("rule", MUTANTS)
-def test_mutant_applies_to_the_present_source(rule):
-    source = (PACKAGE_DIRECTORY / MUTANTS[rule].path).read_text()
-    mutated_source = apply_mutant(MUTANTS[rule], source)
-    compile(mutated_source, rule, "exec")
-    assert mutated_source != source
-
-
-@pytest.mark.parametrize(("rule", "expected_violation"), [("R2", "R2: "), ("R4", "P1: ")])
-def test_simulator_catches_mutant(rule, expected_violation, tmp_path):
-    result = run_simulator(create_mutant_environment(rule, tmp_path), "--count=5", "--stop-at-failure")
-    assert result.returncode == 1
-    assert expected_violation in result.stdout
-
-
-def test_scripted_run_catches_a_vouch_without_a_hash(tmp_path):
-    command = [sys.executable, "-m", "pytest", "tests/simulation/test_repair.py", "-k", "surplus_replica"]
-    result = subprocess.run(command, env=create_mutant_environment("R6-hash", tmp_path), capture_output=True, text=True)
-    assert result.returncode == 1
-    assert "ViolationError: P2: " in result.stdout

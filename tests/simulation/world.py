@@ -178,7 +178,7 @@ class World:
         await self._save_new_segments(self.agents)
         await self._wait_until(self._find_unfinished_work, REPAIR_SECONDS)
         for agent in self.agents:
-            await self._check_learning_is_complete(agent)
+            await self.check_learning_is_complete(agent)
         if not any(agent.learned_ids for agent in self.agents):
             raise ViolationError("Liveness: no agent was handed any segment")
         await self._wait_until_idle()
@@ -340,7 +340,7 @@ class World:
             if cap_bytes and sum(len(inode.data) for inode in files.values()) > cap_bytes:
                 yield f"R10: {machine.name} exceeds its cap"
 
-    async def _check_learning_is_complete(self, agent):
+    async def check_learning_is_complete(self, agent):
         expected_ids = set(list_live_adds(agent.site.node))
         end_time = self.loop.time() + CONVERGENCE_SECONDS
         while self.loop.time() < end_time:
