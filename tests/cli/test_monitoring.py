@@ -67,17 +67,18 @@ def test_checks_pass_during_uploads(start_network):
 
 
 def test_verify_reports_a_damaged_replica_until_it_is_repaired(start_network):
-    network = start_network(2, 1)
+    network = start_network(2, 1, can_pause_checks=True)
     (segment_id,) = publish_saved(network.open_agent("writer"))
     network.wait_until_settled([segment_id])
-    path = network.hubs[1].get_segment_path(segment_id)
-    original_bytes = path.read_bytes()
-    path.write_bytes(original_bytes[::-1])
 
-    report = json.loads(network.run_admin_cli("verify", "--json", expected_exit_code=1).stdout)
+    with network.pause_background_checks():
+        path = network.hubs[1].get_segment_path(segment_id)
+        path.write_bytes(path.read_bytes()[::-1])
+        report = json.loads(network.run_admin_cli("verify", "--json", expected_exit_code=1).stdout)
+
     assert report["hubs"]["hub-2"]["replicas"]["faulty_ids"] == [segment_id]
     wait_until(lambda: network.run_admin_cli("verify", expected_exit_code=None).returncode == 0)
-    assert path.read_bytes() == original_bytes
+    assert network.hubs[1].has_intact_segment(segment_id)
 
 
 @pytest.mark.parametrize("failing_type", [AuditCatalog, ScrubReplicas])

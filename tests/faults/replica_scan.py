@@ -4,7 +4,7 @@ import contextlib
 import time
 from collections import Counter
 
-from blake3 import blake3
+from tests.harness.node import is_intact
 
 SCAN_COUNT = 3  # One scan is not atomic, and can miss a replica that moves between two disks.
 
@@ -35,6 +35,4 @@ class ReplicaScanner:
             self._workload.record_event("replica_scan", start_time, matching_ids, count=count)
 
     def _is_intact(self, path):
-        with contextlib.suppress(FileNotFoundError):
-            return path not in self.damaged_paths or blake3(path.read_bytes()).hexdigest() == path.name
-        return False
+        return path not in self.damaged_paths or is_intact(path)

@@ -18,11 +18,22 @@ from tests.harness.waiting import wait_until
 class Network(LocalNetwork):
     """Provisions `hub-1`... and `site-1`...; `start_nodes` starts them. `site-N` prefers `hub-N`.
 
-    `hub_config` and `site_config` are TOML keys for every node of that role. Link faults need `use_proxy`.
-    On exit, a traceback in any node's log raises AssertionError.
+    `hub_config` and `site_config` are TOML keys for every node of that role. Link faults need `use_proxy`, and
+    `pause_background_checks` needs `can_pause_checks`. On exit, a traceback in any log raises AssertionError.
     """
 
-    def __init__(self, directory, hub_count=3, site_count=2, *, hub_config=None, site_config=None, use_proxy=False):
+    def __init__(
+        self,
+        directory,
+        hub_count=3,
+        site_count=2,
+        *,
+        hub_config=None,
+        site_config=None,
+        use_proxy=False,
+        can_pause_checks=False,
+    ):
+        self._can_pause_checks = can_pause_checks
         self._resources = contextlib.ExitStack()
         self._agents = contextlib.ExitStack()
         base_port, reservation = reserve_ports()
@@ -61,6 +72,8 @@ class Network(LocalNetwork):
         """Manage a node whose directory is in this network's directory, such as one that `hub add` wrote."""
         node = self.nodes[config_path.parent.name] = Node(config_path)
         node.update_config(**self._configs[node.role])
+        if self._can_pause_checks and node.role == "hub":
+            node.make_checks_pausable()
         if self.proxy:
             node.environment |= self.proxy.register_node(node.name, node.channel.url)
         return node
@@ -86,6 +99,14 @@ class Network(LocalNetwork):
     def list_holders(self, segment_id):
         """Return the running hubs that have a replica file of the segment."""
         return [hub for hub in self.hubs if hub.is_running and hub.get_segment_path(segment_id).exists()]
+
+    @contextlib.contextmanager
+    def pause_background_checks(self):
+        """Within the block, no hub looks for damaged or missing replicas by itself."""
+        with contextlib.ExitStack() as stack:
+            for hub in self.hubs:
+                stack.enter_context(hub.pause_background_checks())
+            yield
 
     def wait_until_settled(self, segment_ids):
         """Wait until the running hubs have no repair to do, and exactly two replica files of each segment."""

@@ -1,6 +1,7 @@
 """One node of a test network, with the faults of its process, disk and clock."""
 
 import contextlib
+import fcntl
 import os
 import shutil
 import signal
@@ -9,6 +10,7 @@ import tomllib
 from pathlib import Path
 
 import tomli_w
+from blake3 import blake3
 
 from replayhub.catalog.page_checksums import open_connection
 from replayhub.client.listing import iterate_segments
@@ -17,9 +19,10 @@ from replayhub.deployment.local_network import LocalNode
 from replayhub.deployment.reissue import reissue_agent_kit
 from replayhub.errors import AuthenticationError
 from replayhub.transport.messages.status import GetStatus, ListSegments
+from tests.harness.process_hooks.pausable_checks import CHECK_NAMES, FLAG_NAME
 from tests.harness.waiting import wait_until
 
-CLOCK_SKEW_DIRECTORY = Path(__file__).with_name("clock_skew")
+HOOK_DIRECTORY = Path(__file__).with_name("process_hooks")
 
 
 def flip_bit(path):
@@ -31,12 +34,32 @@ def flip_bit(path):
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
+def read_segment_file(path):
+    """Return the bytes that the file's ID hashes, or None if it is missing. Every check of a file's content uses it."""
+    with contextlib.suppress(FileNotFoundError):
+        return path.read_bytes()
+    return None
+
+
+def is_intact(path):
+    data = read_segment_file(path)
+    return data is not None and blake3(data).hexdigest() == path.name
+
+
+def is_unlocked(path):
+    with contextlib.suppress(BlockingIOError), path.open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False
+
+
 class Node(LocalNode):
     def __init__(self, config_path):
         super().__init__(config_path)
         self.data_path = self.directory / "data"
         self.channel = self.create_channel()
         self.environment = {}  # Applies from the next start.
+        self._check_directory = self.directory / "checks"
 
     def start(self, *options, environment=None):
         super().start(*options, environment={**self.environment, **(environment or {})})
@@ -61,11 +84,32 @@ class Node(LocalNode):
     def update_config(self, **values):
         self.config_path.write_text(tomli_w.dumps(tomllib.loads(self.config_path.read_text()) | values))
 
+    def _enable_hook(self, **variables):
+        inherited_path = (os.environ | self.environment).get("PYTHONPATH")
+        python_path = os.pathsep.join(filter(None, [str(HOOK_DIRECTORY), inherited_path]))
+        self.environment |= {"PYTHONPATH": python_path, **variables}
+
     def set_clock_offset(self, offset_seconds):
         """Shift the node's wall clock from its next start."""
-        inherited_path = (os.environ | self.environment).get("PYTHONPATH")
-        python_path = os.pathsep.join(filter(None, [str(CLOCK_SKEW_DIRECTORY), inherited_path]))
-        self.environment |= {"PYTHONPATH": python_path, "CLOCK_OFFSET_SECONDS": str(offset_seconds)}
+        self._enable_hook(CLOCK_OFFSET_SECONDS=str(offset_seconds))
+
+    def make_checks_pausable(self):
+        """Let `pause_background_checks` control this hub from its next start."""
+        self._check_directory.mkdir(exist_ok=True)
+        self._enable_hook(CHECK_CONTROL_DIRECTORY=str(self._check_directory))
+
+    @contextlib.contextmanager
+    def pause_background_checks(self):
+        """Within the block, also after a restart, only a request can make this hub notice a damaged replica."""
+        lock_paths = [self._check_directory / name for name in CHECK_NAMES]
+        if missing_names := [path.name for path in lock_paths if not path.exists()]:
+            raise RuntimeError(f"{self.name} has not started the checks {missing_names} with can_pause_checks=True.")
+        (flag_path := self._check_directory / FLAG_NAME).touch()
+        try:
+            wait_until(lambda: all(map(is_unlocked, lock_paths)))
+            yield
+        finally:
+            flag_path.unlink()
 
     def reissue_agent_kit(self):
         """Replace the agents' token once this site is running, and wait until it accepts the new one."""
@@ -120,6 +164,15 @@ class Node(LocalNode):
 
     def get_segment_path(self, segment_id, volume="segments"):
         return self.data_path / volume / segment_id[:2] / segment_id
+
+    def read_segment(self, segment_id, volume="segments"):
+        return read_segment_file(self.get_segment_path(segment_id, volume))
+
+    def has_intact_segment(self, segment_id, volume="segments"):
+        return is_intact(self.get_segment_path(segment_id, volume))
+
+    def damage_segment(self, segment_id, volume="segments"):
+        flip_bit(self.get_segment_path(segment_id, volume))
 
     def find_segment_files(self, segment_id, volume="*"):
         """`volume` is "segments" for replicas and the outbox, or "cache"."""

@@ -7,7 +7,7 @@ import pytest
 
 from replayhub.transport.messages.status import ListSegments
 from tests.harness import publish_saved, wait_until
-from tests.harness.node import CLOCK_SKEW_DIRECTORY
+from tests.harness.node import HOOK_DIRECTORY
 
 DAY_SECONDS = 86_400
 
@@ -39,7 +39,7 @@ def test_wrong_node_clocks_are_named_and_change_no_segment_time(create_network, 
 def test_operator_clock_that_is_ahead_prunes_nothing(start_network, monkeypatch):
     network = start_network(2, 1)
     segment_ids = publish_saved(network.open_agent("writer"), 3)
-    monkeypatch.setenv("PYTHONPATH", str(CLOCK_SKEW_DIRECTORY), prepend=":")
+    monkeypatch.setenv("PYTHONPATH", str(HOOK_DIRECTORY), prepend=":")
     monkeypatch.setenv("CLOCK_OFFSET_SECONDS", str(20 * DAY_SECONDS))
 
     network.run_admin_cli("prune", "--older-than", "7d", "--reason", "old", "--yes")

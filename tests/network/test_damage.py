@@ -6,7 +6,6 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from blake3 import blake3
 
 from replayhub.client.listing import iterate_pages
 from replayhub.errors import NotFoundError, SegmentPrunedError
@@ -25,13 +24,6 @@ ROW_FAULTS = {
 }
 
 
-def is_intact(path):
-    try:
-        return blake3(path.read_bytes()).hexdigest() == path.name
-    except FileNotFoundError:
-        return False
-
-
 def count_audit_faults(hub):
     return sum(page.fault_count for page in iterate_pages(hub.channel.call, AuditCatalog()))
 
@@ -39,20 +31,25 @@ def count_audit_faults(hub):
 @pytest.mark.parametrize("detector", ["scrub", "download", "verify"])
 def test_damaged_replicas_are_repaired(start_network, detector):
     hub_config = {"scrub_interval": "1s"} if detector == "scrub" else {}
-    network = start_network(2, 2, hub_config=hub_config, site_config={"prefetch_tasks": []})
+    network = start_network(2, 2, hub_config=hub_config, site_config={"prefetch_tasks": []}, can_pause_checks=True)
     segment_ids = publish_saved(network.open_agent("producer"), len(FILE_FAULTS))
     network.wait_until_settled(segment_ids)
     wait_until(lambda: all(link.is_up for link in network.sites[1].get_status().links))
-    paths = list(map(network.hubs[1].get_segment_path, segment_ids))
-    for inject_fault, path in zip(FILE_FAULTS, paths, strict=True):
-        inject_fault(path)
+    hub = network.hubs[1]
 
-    if detector == "download":
-        assert compute_sorted_hashes(pull_segments(network.open_agent("learner", "site-2"), 3)) == sorted(segment_ids)
-    elif detector == "verify":
-        network.wait_until_verified()
+    with network.pause_background_checks():
+        for inject_fault, segment_id in zip(FILE_FAULTS, segment_ids, strict=True):
+            inject_fault(hub.get_segment_path(segment_id))
+        if detector == "download":
+            segments = pull_segments(network.open_agent("learner", "site-2"), 3)
+            assert compute_sorted_hashes(segments) == sorted(segment_ids)
+        elif detector == "verify":
+            network.run_admin_cli("verify", expected_exit_code=1)
+        if detector != "scrub":
+            wait_until(lambda: all(map(hub.has_intact_segment, segment_ids)))
 
-    wait_until(lambda: all(map(is_intact, paths)))
+    wait_until(lambda: all(map(hub.has_intact_segment, segment_ids)))
+    network.wait_until_verified()
 
 
 @pytest.mark.parametrize("is_remote", [False, True])
@@ -92,7 +89,7 @@ def test_damaged_outbox_file_is_reported_and_blocks_nothing(start_network):
     agent, arrays = network.open_agent("producer"), create_arrays()
     network.partition_nodes(network.sites)
     receipt = agent.publish(arrays, task="liver")
-    flip_bit(network.sites[0].get_segment_path(receipt.segment_id))
+    network.sites[0].damage_segment(receipt.segment_id)
     network.heal_links()
 
     with pytest.raises(NotFoundError, match="Publish it again"):

@@ -21,17 +21,18 @@ from tests.harness import (
     upload_segment,
     wait_until,
 )
-from tests.harness.node import flip_bit
 from tests.network.test_full_disk import rebuild_on_small_disk  # noqa: F401
 
 CHECK_COMMANDS = (["status", "--check"], ["doctor"], ["hub", "wait", "--timeout", "0.1s"])
 
 
-def destroy_replicas(hubs, segment_id):
-    for hub in hubs:
-        flip_bit(hub.get_segment_path(segment_id))
-    for hub in hubs:
-        list(iterate_pages(hub.channel.call, ScrubReplicas()))
+def destroy_replicas(network, holders, segment_id):
+    """Damage all replicas before any hub can notice it, and repair its replica from another."""
+    with network.pause_background_checks():
+        for hub in holders:
+            hub.damage_segment(segment_id)
+        for hub in holders:
+            list(iterate_pages(hub.channel.call, ScrubReplicas()))
 
 
 def delete_cached_copies(nodes, segment_id):
@@ -53,7 +54,7 @@ def list_lost_ids(network):
 
 @pytest.mark.parametrize("source", ["publication", "backup"])
 def test_segment_without_a_copy_is_named_as_lost_and_delivered_when_it_returns(start_network, source):
-    network = start_network(3, 2, site_config={"prefetch_tasks": []})
+    network = start_network(3, 2, site_config={"prefetch_tasks": []}, can_pause_checks=True)
     producer, arrays = network.open_agent("producer"), create_arrays()
     segment_id = producer.publish(arrays, task="liver").segment_id
     producer.flush()
@@ -61,7 +62,7 @@ def test_segment_without_a_copy_is_named_as_lost_and_delivered_when_it_returns(s
     replica_path = network.list_holders(segment_id)[0].get_segment_path(segment_id)
     backup_path = Path(shutil.copy(replica_path, network.directory))
     delete_cached_copies(network.nodes.values(), segment_id)
-    destroy_replicas(network.list_holders(segment_id), segment_id)
+    destroy_replicas(network, network.list_holders(segment_id), segment_id)
 
     wait_until(lambda: segment_id in network.run_admin_cli("status").stdout)
     assert all("lost" in output and segment_id in output for output in run_checks(network, expected_exit_code=1))
@@ -78,7 +79,7 @@ def test_segment_without_a_copy_is_named_as_lost_and_delivered_when_it_returns(s
 
 @pytest.mark.parametrize("role", ["hub", "site"])
 def test_cached_copy_restores_destroyed_replicas(start_network, role):
-    network = start_network(3, 1)
+    network = start_network(3, 1, can_pause_checks=True)
     producer = network.open_agent("producer")
     placement = Placement({hub.name: 1 for hub in network.hubs})
     while "hub-1" in placement.select_homes(segment_id := publish_saved(producer)[0]):
@@ -86,14 +87,14 @@ def test_cached_copy_restores_destroyed_replicas(start_network, role):
     producer.flush()
     network.wait_until_settled([segment_id])
     # Whichever hub saved the segment, hub-1 keeps this upload in its cache after evicting the surplus replica.
-    content = network.sites[0].get_segment_path(segment_id, "cache").read_bytes()
+    content = network.sites[0].read_segment(segment_id, "cache")
     channel = network.create_site_channel(network.sites[0], network.hubs[0])
     wait_until(lambda: channel.put_segment(Upload(segment_id, len(content)), [content]))
     wait_until(network.hubs[0].get_segment_path(segment_id, "cache").exists)
     network.wait_until_settled([segment_id])
     delete_cached_copies([node for node in network.nodes.values() if node.role != role], segment_id)
 
-    destroy_replicas(network.list_holders(segment_id), segment_id)
+    destroy_replicas(network, network.list_holders(segment_id), segment_id)
 
     network.wait_until_settled([segment_id])
     network.run_admin_cli("verify")
@@ -134,7 +135,7 @@ def test_loss_of_both_holders_is_found_without_any_replica_row(start_network, fa
 
 
 def test_single_copy_fails_every_check_until_a_hub_can_store_the_second(start_network):
-    network = start_network(3, 1)
+    network = start_network(3, 1, can_pause_checks=True)
     (segment_id,) = publish_saved(network.open_agent("producer"), size_bytes=32_000_000)
     network.wait_until_settled([segment_id])
     holder, home = network.list_holders(segment_id)
@@ -142,7 +143,7 @@ def test_single_copy_fails_every_check_until_a_hub_can_store_the_second(start_ne
     for hub in (home, substitute):  # They report free space, and fail to write the replica.
         limit_file_size(hub, 30_000_000)
 
-    destroy_replicas([home], segment_id)
+    destroy_replicas(network, [home], segment_id)
 
     wait_until(lambda: holder.get_status().under_replicated_count)
     assert all("second copy" in output for output in run_checks(network, expected_exit_code=1))

@@ -16,7 +16,6 @@ from tests.harness import (
     upload_segment,
     wait_until,
 )
-from tests.harness.node import flip_bit
 
 DAY_SECONDS = 86_400
 
@@ -219,11 +218,12 @@ def test_transfer_in_flight_does_not_resurrect_it(start_network, transfer):
 
 
 def test_prune_deletes_quarantined_bytes(start_network):
-    network = start_network(2, 1)
+    network = start_network(2, 1, can_pause_checks=True)
     segment, kept_ids = save_segments(network)
     hub = network.hubs[0]
-    flip_bit(hub.get_segment_path(segment.id))
-    assert hub.channel.call(ScrubReplicas()).faulty_ids == [segment.id]
+    with network.pause_background_checks():
+        hub.damage_segment(segment.id)
+        assert hub.channel.call(ScrubReplicas()).faulty_ids == [segment.id]
 
     prune_segment(hub, segment.id)
 
@@ -235,7 +235,7 @@ def test_prune_deletes_a_quarantined_outbox_file(start_network):
     site, segment = network.sites[0], create_segment()
     network.partition_nodes([site])
     upload_segment(site.channel, segment)
-    flip_bit(site.get_segment_path(segment.id))
+    site.damage_segment(segment.id)
     network.heal_links()
     wait_until(lambda: [path.parent.name for path in site.find_segment_files(segment.id)] == ["quarantine"])
 

@@ -45,7 +45,7 @@ def test_last_copies_need_their_own_flag_and_can_be_imported_except_pruned_ones(
     for hub in removed:
         hub.kill()
         hub.get_segment_path(pruned_there.id).write_bytes(b"".join(pruned_there.buffers))  # As if not yet deleted.
-    flip_bit(removed[0].get_segment_path(damaged.id))
+    removed[0].damage_segment(damaged.id)
 
     refusal = network.run_admin_cli("hub", "remove", "hub-3", "--dead", "--yes", expected_exit_code=1)
     assert "--abandon-last-copies" in refusal.stderr
@@ -92,7 +92,7 @@ def test_import_replaces_damaged_replicas(start_network):
         flip_bit(path)
 
     assert import_directory(network, dead_hub)["imported_count"] == 1
-    assert holder.get_segment_path(segment.id).read_bytes() == b"".join(segment.buffers)
+    assert holder.read_segment(segment.id) == b"".join(segment.buffers)
 
 
 def abandon_prune(start_network):

@@ -21,16 +21,15 @@ def test_repeat_restores_a_segment_whose_loss_the_hubs_find_later(start_network)
 
 
 def test_confirmed_repeat_has_replaced_both_damaged_replicas(start_network):
-    network = start_network(2, 1)
+    network = start_network(2, 1, can_pause_checks=True)
     agent, arrays = network.open_agent("writer"), create_arrays()
     segment_id = agent.publish(arrays, "liver").segment_id
     agent.flush()
     network.wait_until_listed([segment_id])
-    paths = [hub.get_segment_path(segment_id) for hub in network.hubs]
-    expected_bytes = paths[0].read_bytes()
-    for path in paths:
-        path.write_bytes(bytes(len(expected_bytes)))
 
-    agent.publish(arrays, "liver").wait()
+    with network.pause_background_checks():  # Only the repeated publication may repair the replicas.
+        for path in [hub.get_segment_path(segment_id) for hub in network.hubs]:
+            path.write_bytes(bytes(path.stat().st_size))
+        agent.publish(arrays, "liver").wait()
 
-    assert all(path.read_bytes() == expected_bytes for path in paths)
+        assert all(hub.has_intact_segment(segment_id) for hub in network.hubs)

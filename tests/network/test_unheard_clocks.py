@@ -8,7 +8,7 @@ import pytest
 from replayhub.errors import InvalidRequestError
 from replayhub.transport.messages.status import ListSegments, SegmentFilter
 from tests.harness import publish_saved, wait_until
-from tests.harness.node import CLOCK_SKEW_DIRECTORY
+from tests.harness.node import HOOK_DIRECTORY
 
 OFFSET_SECONDS = 20 * 86_400
 
@@ -38,7 +38,7 @@ def test_fast_clock_that_is_half_of_those_heard_prunes_nothing(start_network, mo
         node.kill()
     network.hubs[0].set_clock_offset(OFFSET_SECONDS)
     start_nodes(network.hubs)
-    monkeypatch.setenv("PYTHONPATH", str(CLOCK_SKEW_DIRECTORY), prepend=":")
+    monkeypatch.setenv("PYTHONPATH", str(HOOK_DIRECTORY), prepend=":")
     monkeypatch.setenv("CLOCK_OFFSET_SECONDS", str(OFFSET_SECONDS))  # The command runs on the host of that hub.
     network.run_admin_cli("prune", "--older-than", "7d", "--reason", "old", "--yes")
     assert len(network.hubs[0].list_segment_ids()) == 1

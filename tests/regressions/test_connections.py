@@ -74,7 +74,7 @@ def test_retry_after_a_reset_sends_the_whole_segment(start_network, sender_name,
     assert all(path.read_bytes() == expected_bytes for path in receiver.find_segment_files(segment.id))
     network.heal_links()
     network.wait_until_listed([*earlier_ids, segment.id])
-    assert all(hub.get_segment_path(segment.id).read_bytes() == expected_bytes for hub in network.hubs)
+    assert all(hub.read_segment(segment.id) == expected_bytes for hub in network.hubs)
     wait_until(lambda: network.sites[0].channel.call(GetReceipts([segment.id])) == ["saved"])
 
 

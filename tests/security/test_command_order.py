@@ -17,7 +17,7 @@ from replayhub.transport.messages.admin import ListSettings, RemoveHub
 from tests.harness import wait_until
 from tests.harness.access import create_channel, is_token_accepted, read_token, run_join
 from tests.harness.commands import run_cli
-from tests.harness.node import CLOCK_SKEW_DIRECTORY
+from tests.harness.node import HOOK_DIRECTORY
 
 
 def start_hubs(hubs):
@@ -76,7 +76,7 @@ def test_later_command_wins_after_the_operator_clock_is_set_back(create_network,
     network = create_network(4, 1)
     start_connected_hubs(network.hubs[:2])
     with monkeypatch.context() as patch:
-        patch.setenv("PYTHONPATH", str(CLOCK_SKEW_DIRECTORY), prepend=":")
+        patch.setenv("PYTHONPATH", str(HOOK_DIRECTORY), prepend=":")
         patch.setenv("CLOCK_OFFSET_SECONDS", "3600")
         network.run_admin_cli("site", "resume", "site-1", "--hub", "hub-1")
     earlier_settings = network.hubs[0].channel.call(ListSettings())

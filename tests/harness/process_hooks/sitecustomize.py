@@ -1,8 +1,13 @@
-"""Shifts `time.time` by CLOCK_OFFSET_SECONDS in a process that has this directory on its PYTHONPATH."""
+"""Python imports this module at the start of a process that has this directory on its PYTHONPATH."""
 
 import os
 import time
 
-_get_real_time = time.time
-_offset_seconds = float(os.environ["CLOCK_OFFSET_SECONDS"])
-time.time = lambda: _get_real_time() + _offset_seconds
+if _offset_seconds := float(os.environ.get("CLOCK_OFFSET_SECONDS", 0)):
+    _get_real_time = time.time
+    time.time = lambda: _get_real_time() + _offset_seconds
+
+if _control_directory := os.environ.get("CHECK_CONTROL_DIRECTORY"):
+    from pausable_checks import make_checks_pausable
+
+    make_checks_pausable(_control_directory)
