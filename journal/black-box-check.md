@@ -409,7 +409,7 @@ partition or 3 s disk limit, and fewer pauses and random power losses. The 94 fa
 The checker found no violation in 1,120 "saved" answers, 4,274 deliveries, 64 agent starts, 233 prune requests, 20,854
 listings and 378 replica scans. `verify` passed after each replacement and at the end. Heartbeats confirm all 65 power
 losses; 55 came within 0.5 s of a "saved", and ten hit exactly its two holders within 1 s. No node logged an error.
-[The manual](../docs/testing.md#the-black-box-test) has the times of the first saves around the long partitions. For 20 s
+[The summary](#summary-of-the-runs) has the times of the first saves around the long partitions. For 20 s
 after each heal, the two timing agents' saves took at most 4.1 s, against 12 s before moves yielded.
 
 **Observation O3, saves stalled during repair.** In the longer partition, no segment left either outbox for 33 s, and no
@@ -486,3 +486,30 @@ recovery. For the rest of the run, nodes were restarted 1 s later, in a time nam
 reboot does. None of the 72 logged restarts then began a recovery, and saves resumed after each of five repetitions of
 the fault. That changed the test, so the node was fixed too: it now syncs the marker every 0.5 s while it commits. With
 the original injection, no restart in the run above began a recovery.
+
+## Summary of the runs
+
+The checker found no violation in these runs of four hubs and two sites. The faults are power losses, partitions, pauses,
+slow disks and replaced disks.
+
+| Commit | Nodes | Segments | Faults |
+|---|---|---|---|
+| `4663f92` | Emulated guests on one host | 1 MB, which is less than one write block | 217 |
+| `c3d90ab` | Separate machines | 40 MB | 94, without one-way partitions |
+| `6d9c38d` | Separate machines | 40 MB | 212 |
+
+At `4663f92`, each `verify` took 32 to 62 s of its 120 s timeout; no fault damaged a file or a record for it to find. In the
+emulated guests, timed saves took 14 s at the median and up to 118 s, so only 21 of the 48 power losses that wait for a new
+save got one. [Its section](#virtual-machines-at-4663f92) has the counts and limits.
+That commit's `verify` did not report unconfirmed records, so no run in the table covers this check.
+
+These times are from the run at `c3d90ab`:
+
+| Partition | Each site's first new save after the cut | After the heal | Every node lists every saved segment |
+|---|---|---|---|
+| Two hubs isolated for 158 s | 5.6 and 9.4 s | 2.0 and 3.6 s | 0.4 s after the heal |
+| Two halves for 71 s | 2.2 and 1.2 s | 4.6 and 5.8 s | 0.4 s after the heal |
+
+In the longer partition, nothing was saved for 33 s, while the two reachable hubs restored second copies and lost power
+twice. [Repair now takes less of the link](repair.md#restoration-during-uploads), which has not been measured on
+separate machines. The links were software tunnels, whose speed varies.

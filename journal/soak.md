@@ -111,3 +111,6 @@ at minutes 30 to 40, is also in the plain fsync. Both facts favour the host as t
 No change between the two runs was aimed at that failure, so this run is not evidence of a fix.
 
 One site's memory stepped up by 19 MB in the middle third, within the rule. The other site went from 133 to 142 MB in the hour.
+
+The checks of all 35,859 saved segments passed. In the last third, hubs had 186 and 190 MB, sites 140 and 166 MB, and the
+median save under 2 MiB took 62 and 64 ms. Median steal time was 0.2%.
