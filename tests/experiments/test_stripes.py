@@ -7,7 +7,7 @@ from experiments.upload_route import stripes
 from experiments.upload_route.stripes import BLOCK_BYTES, Stripe, StripeAssembler, send_striped
 from replayhub.errors import InvalidRequestError, StorageFullError, UnreachableError
 from replayhub.transport.messages.base import UploadResult
-from tests.transport.test_compression import iterate_chunks, join_chunks
+from tests.harness.stored_files import iterate_chunks, join_chunks
 
 
 async def transfer_data(data, stream_count, put_segment, size=None):

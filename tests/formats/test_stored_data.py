@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 
 from replayhub import SchemaMismatchError
@@ -12,7 +13,7 @@ from replayhub.catalog.settings import RetentionLimit
 from replayhub.deployment import disk_import
 from replayhub.site.agents.cursors import _Details
 from replayhub.store.data_directory import initialize_data_directory
-from tests.harness import compute_sorted_hashes, create_arrays, pull_segments
+from tests.harness import compute_sorted_hashes, create_arrays, pull_segments, wait_until
 
 FIXTURE_NAMES = ["version-1", "marker-2", "version-3"]
 
@@ -65,10 +66,39 @@ def test_import_reads_the_catalog_of_a_removed_hub(tmp_path, name):
     assert lookup.adds.keys() == {path.name for path in tmp_path.glob("hub-1/segments/??/*")}
 
 
-def test_site_with_extended_cursor_rows_has_a_version_that_earlier_releases_refuse(world):
-    world.open_agent()
-    assert world.site.node.database.query("PRAGMA user_version") == [(3,)]
-    assert world.hubs[0].node.database.query("PRAGMA user_version") == [(2,)]
+def test_new_databases_have_a_version_that_earlier_releases_refuse(world):
+    assert [machine.node.database.query("PRAGMA user_version") for machine in (world.site, world.hubs[0])] == [
+        [(4,)]
+    ] * 2
+
+
+@pytest.mark.parametrize("name", FIXTURE_NAMES)
+def test_stored_data_is_repaired_and_pruned_beside_compressed_data(create_network, tmp_path, name):
+    shutil.unpack_archive(Path(__file__).with_name(f"{name}.zip"), tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    ids, network = expected["ids"], create_network(2, 1)
+    install_fixture(network, tmp_path, expected["checkpoint"]["network"])
+    network.start_nodes()
+    (receipt := network.open_agent("producer").publish({"observation": np.zeros(10**6, np.uint8)}, "liver")).wait()
+    live_ids = {*ids.values(), receipt.segment_id} - {ids["pruned"]}
+    network.wait_until_listed(live_ids)
+    for hub in network.hubs:
+        assert hub.get_segment_path(receipt.segment_id).stat().st_size < 1000
+        assert hub.get_status().stored_bytes == hub.get_status().replica_bytes
+
+    (hub := network.hubs[0]).kill()
+    for segment_id in live_ids:
+        hub.get_segment_path(segment_id).unlink()
+    hub.restart()
+    network.wait_until_settled(live_ids)
+    network.wait_until_verified()
+    assert compute_sorted_hashes(pull_segments(network.open_agent("newcomer"), len(live_ids))) == sorted(live_ids)
+
+    network.run_admin_cli("prune", *live_ids, "--reason", "recalled", "--yes")
+    wait_until(lambda: not list(network.directory.glob("*/data/*/??/*")))
+    for node in network.nodes.values():
+        assert (node.get_status().segment_bytes, node.get_status().stored_bytes) == (0, 0)
+    assert [node.execute_sql("PRAGMA user_version") for node in network.nodes.values()] == [[(4,)]] * 3
 
 
 def test_data_that_version_3_added_opens(create_network, tmp_path):

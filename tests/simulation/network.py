@@ -108,10 +108,10 @@ class SimulatedChannel:
     @contextlib.asynccontextmanager
     async def get_segment(self, segment_id, offset=0):
         async def handle_get(node, principal, send_response):
-            async with node.open_segment(principal, segment_id) as source:
+            async with node.open_segment(principal, segment_id, as_stored=True) as source:
                 self._world.counts["transfer: download resumed"] += offset > 0
                 body = Body(self._world, self._target_name, self._process.name, source.size - offset)
-                send_response((Download(source.size, body.read_chunks()), body))
+                send_response((Download(source.size, body.read_chunks(), etag=source.etag), body))
                 async with contextlib.aclosing(source.read_chunks(offset, source.size)) as chunks:
                     await body.send_chunks(current_process.get(), chunks)
 

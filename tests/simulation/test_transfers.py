@@ -99,7 +99,7 @@ class FakeSite:
 
     async def download_segment(self, should_suspend=lambda: False):
         cache = SegmentCache(create_files(), lambda: 10**9, lambda _segment_id: None)
-        catalog = SimpleNamespace(get_add=lambda _segment_id: SEGMENT)
+        catalog = SimpleNamespace(get_add=lambda _segment_id: SimpleNamespace(size=SIZE, stored_size=SIZE))
         fetcher = SegmentFetcher(catalog, cache, self.monitor, lambda _segment_id: self.hubs, asyncio.create_task)
         await fetcher.fetch_segment(SEGMENT.id, should_suspend)
         assert cache.files.volume.open_file(SEGMENT.id).read(0, 2 * SIZE) == DATA
@@ -240,7 +240,7 @@ async def test_pings_overlap_unless_a_slow_transfer_is_progressing(fault, expect
 async def test_slow_pull_waits_only_for_the_uploads_of_its_round(size, upload_start_time, expected):
     node = Mock(throughput=ThroughputMonitor(), fetcher=AsyncMock())
     prefetcher = Prefetcher(node, None, Mock(), None, SimpleNamespace(changed=Signal(), entries={}), None)
-    prefetcher.request_downloads("agent", [Job(0, SimpleNamespace(id=SEGMENT.id, size=size))])
+    prefetcher.request_downloads("agent", [Job(0, SimpleNamespace(id=SEGMENT.id, size=size, stored_size=size))])
     await prefetcher.serve_demand(lambda max_start_time: upload_start_time < max_start_time)
     _, should_suspend = node.fetcher.fetch_segment.call_args.args
     assert should_suspend() == expected

@@ -222,7 +222,7 @@ async def test_cache_fills_are_bounded_and_shared_and_local_segments_need_no_slo
         await fetches[segment_id]
 
     node = Mock(start_task=asyncio.create_task, get_cache_capacity=lambda: 10**9)
-    node.catalog.get_add.return_value.size = 1000
+    node.catalog.get_add.return_value.stored_size = 1000
     node.fetcher.fetch_segment = fetch_segment
     node.durable_files.has_servable_file = lambda segment_id: segment_id == "replica"
     node.cache.is_ready = lambda segment_id: segment_id == "cached"

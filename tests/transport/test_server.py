@@ -23,6 +23,7 @@ from replayhub.transport.body_reader import BodyReader
 from replayhub.transport.descriptors import borrow_sockets, list_descriptors
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.base import SEGMENTS_PATH, Upload, UploadResult
+from replayhub.transport.service import SegmentSource
 from tests.harness import wait_until
 
 ESTABLISHED, CLOSE, LISTEN = 1, 7, 10
@@ -45,12 +46,12 @@ class StubService:
         return UploadResult("queued")
 
     @contextlib.asynccontextmanager
-    async def open_segment(self, _principal, _segment_id):
+    async def open_segment(self, _principal, _segment_id, *, as_stored):
         async def read_chunks(_start, _stop):
             for _ in range(CHUNK_COUNT):
                 yield CHUNK
 
-        yield SimpleNamespace(size=CHUNK_COUNT * len(CHUNK), read_chunks=read_chunks)
+        yield SegmentSource(CHUNK_COUNT * len(CHUNK), read_chunks)
 
 
 class StubNode:

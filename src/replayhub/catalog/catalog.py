@@ -8,6 +8,7 @@ import functools
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import astuple
 
 from replayhub.catalog import rows
 from replayhub.catalog.database import Database, Transaction
@@ -117,8 +118,8 @@ class Catalog(CatalogView):
             if body and body != records[position] and self.get_kind_at(position) == Kind.ADD:
                 add = decode_add(body)
                 rows.delete_index_entries(transaction, [(add.id, position)])
-                if add.id not in self.look_up([add.id], transaction, skip_damaged_adds=True).adds:
-                    self._adjust_totals(transaction, -1, -add.size)
+                others = self.look_up([add.id], transaction, skip_damaged_adds=True).adds.get(add.id, {}).values()
+                self._adjust_totals(transaction, [Totals.from_adds(others)], [Totals.from_adds([add, *others])])
                 self._apply_records(transaction, Kind.ADD, {position: records[position]})
 
     def _open_stream(self, transaction: Transaction, stream: int) -> tuple[int, int]:
@@ -152,6 +153,7 @@ class Catalog(CatalogView):
         known = self.look_up(ids.values(), transaction, skip_damaged_adds=True)
         listed_ids = known.adds.keys() | {segment_id for segment_id, _ in known.damaged_adds}
         first_adds: dict[str, Add] = {}
+        new_totals, old_totals = [], []
         index_entries, pruned_positions, duplicate_positions = [], [], []
         for position, segment_id in ids.items():
             if segment_id in known.prunes:
@@ -162,11 +164,17 @@ class Catalog(CatalogView):
                     duplicate_positions.append(position)
                 else:
                     first_adds[segment_id] = adds[position]
+                if segment_id in known.adds or segment_id not in listed_ids:  # A damaged add's size is unknown.
+                    segment_adds = known.adds.setdefault(segment_id, {})
+                    if segment_adds:
+                        old_totals.append(Totals.from_adds(segment_adds.values()))
+                    segment_adds[position] = adds[position]
+                    new_totals.append(Totals.from_adds(segment_adds.values()))
         # R8: a prune in effect wins over an add that arrives later, so that add is collected before it is visible.
         rows.write_gaps(transaction, pruned_positions)
         rows.insert_index_entries(transaction, index_entries)
         rows.mark_duplicates(transaction, duplicate_positions)
-        self._adjust_totals(transaction, len(first_adds), sum(add.size for add in first_adds.values()))
+        self._adjust_totals(transaction, new_totals, old_totals)
         for listener in self.add_listeners:
             listener(transaction, list(first_adds.values()))
 
@@ -182,9 +190,10 @@ class Catalog(CatalogView):
         collected_positions = [position for _, position in collected]
         rows.write_gaps(transaction, collected_positions)
         self._announce_rewrite(transaction, collected_positions)
-        sizes = {segment_id: 0 for segment_id, _ in known.damaged_adds}  # Unknown, so `live_bytes` stays too high.
-        sizes.update((segment_id, add.size) for segment_id, adds in known.adds.items() for add in adds.values())
-        self._adjust_totals(transaction, -len(sizes), -sum(sizes.values()))
+        # The size of a damaged add is unknown, so `live_bytes` stays too high.
+        totals = {segment_id: Totals(1) for segment_id, _ in known.damaged_adds}
+        totals.update((segment_id, Totals.from_adds(adds.values())) for segment_id, adds in known.adds.items())
+        self._adjust_totals(transaction, [], totals.values())
         for listener in self.prune_listeners:
             listener(transaction, segment_ids)
 
@@ -192,6 +201,7 @@ class Catalog(CatalogView):
         for listener in self.rewrite_listeners:
             transaction.on_commit(functools.partial(listener, positions))
 
-    def _adjust_totals(self, transaction: Transaction, count: int, byte_count: int) -> None:
-        totals = self.get_totals(transaction)
-        transaction.set_value("catalog_totals", Totals(totals.live_count + count, totals.live_bytes + byte_count))
+    def _adjust_totals(self, transaction: Transaction, added: Iterable[Totals], removed: Iterable[Totals]) -> None:
+        terms = [astuple(totals) for totals in (self.get_totals(transaction), *added)]
+        terms += [tuple(-value for value in astuple(totals)) for totals in removed]
+        transaction.set_value("catalog_totals", Totals(*map(sum, zip(*terms, strict=True))))

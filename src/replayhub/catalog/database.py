@@ -31,8 +31,7 @@ from replayhub.errors import ConfigurationError, ReplayHubError, StorageFullErro
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 3  # The latest that this release reads.
-INITIAL_FORMAT_VERSION = 2  # Of a database without a table that needs a later one.
+FORMAT_VERSION = 4  # Earlier releases refuse it. They would quarantine a hub's compressed files.
 CHECKPOINT_PAGE_COUNT = 1000
 PAGE_CACHE_KIB = 16_384
 
@@ -163,8 +162,8 @@ class Database(Reader):
         self._writer.pragma("cache_size", -PAGE_CACHE_KIB)
         self._writer.pragma("journal_size_limit", 2 * CHECKPOINT_PAGE_COUNT * PAGE_BYTES)
         self._writer.set_wal_hook(self._record_wal_size)  # Replaces automatic checkpoints.
-        if version == 0:
-            self.create_tables(f"{_SCHEMA}; PRAGMA user_version = {INITIAL_FORMAT_VERSION}")
+        if version < FORMAT_VERSION:  # Versions 2 and 3 need no conversion.
+            self.create_tables(f"{_SCHEMA}; PRAGMA user_version = {FORMAT_VERSION}")
         enable_table_checksums(self._writer)
         self.protect_table("node_state", "typeof({row}.value) != 'integer'")  # Not the checksums or the commit count.
         return commit_count
@@ -196,11 +195,6 @@ class Database(Reader):
         """Apply an idempotent `schema`. Call it only before `run`."""
         with translate_damage_errors(), self._writer:
             self._writer.execute(schema)
-
-    def require_format_version(self, version: int) -> None:
-        """Make releases that read less than `version` refuse this database. Call it only before `run`."""
-        if self._writer.pragma("user_version") < version:
-            self.create_tables(f"PRAGMA user_version = {version}")
 
     def protect_table(self, table: str, condition: str = "true") -> None:
         """Verify a small table whose rows no other node can repair. Call it before `run`, and before reading it."""

@@ -52,10 +52,20 @@ class Add(msgspec.Struct, frozen=True, array_like=True, gc=False):
     time: float
     earliest_time: float | None = None  # If the clocks disagreed: the save was between this and `time`.
     replaced_dot: Dot | None = None  # After an import or a salvage: this segment's add in the catalog that was lost.
+    compressed_size: int | None = None  # Of the stored file that was saved, unless that was the segment itself.
 
     @property
     def id(self) -> str:
         return self.digest.hex()
+
+    @property
+    def stored_size(self) -> int:
+        return self.compressed_size or self.size
+
+
+def get_stored_size(adds: Iterable[Add]) -> int:
+    """Return what the caps count for a segment with `adds`. The maximum does not depend on their order of arrival."""
+    return max((add.stored_size for add in adds), default=0)
 
 
 class Prune(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -26,6 +26,7 @@ class _ValidAdd(Add, frozen=True):
     agent: Name
     time: _Time
     earliest_time: _Time | None = None
+    compressed_size: _Size | None = None
 
 
 class _ValidPrune(Prune, frozen=True):

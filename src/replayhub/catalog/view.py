@@ -10,7 +10,7 @@ import msgspec
 from replayhub.catalog import rows
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.database import Database, Reader
-from replayhub.catalog.records import Add, Dot, Kind, Prune, decode_add, decode_prune, get_kind
+from replayhub.catalog.records import Add, Dot, Kind, Prune, decode_add, decode_prune, get_kind, get_stored_size
 from replayhub.catalog.settings import Setting, Settings
 from replayhub.catalog.vectors import Heads, VersionVector
 from replayhub.concurrency import Signal
@@ -26,7 +26,18 @@ class CatalogDamagedError(UnavailableError):
 
 class Totals(msgspec.Struct, frozen=True):
     live_count: int = 0
-    live_bytes: int = 0
+    live_bytes: int = 0  # Stored bytes, of one copy.
+    compression_gain_bytes: int = 0
+
+    @classmethod
+    def from_adds(cls, adds: Collection[Add]) -> "Totals":
+        """Return the totals of the one segment that `adds` name, if there are any."""
+        stored_size = get_stored_size(adds)
+        return cls(min(1, len(adds)), stored_size, max((add.size for add in adds), default=0) - stored_size)
+
+    @property
+    def decoded_bytes(self) -> int:
+        return self.live_bytes + self.compression_gain_bytes
 
 
 @dataclass(slots=True)
@@ -179,6 +190,12 @@ class CatalogView:
             if position != self._select_listed_position(adds[position].id, matches):
                 del adds[position]
         return adds
+
+    def list_duplicated_segments(self, positions: list[int]) -> list[dict[int, Add]]:
+        """Return all adds, by position, of each segment that has a further add among the sorted `positions`."""
+        duplicates = rows.find_duplicates(self.database, range(positions[0], positions[-1] + 1))
+        adds = self.read_adds(duplicates.intersection(positions)).values() if duplicates else ()
+        return list(self.look_up({add.id for add in adds}).adds.values()) if adds else []
 
     def _select_listed_position(self, segment_id: str, matches: Callable[[Add], bool]) -> int | None:
         """Choose among the matching adds of a segment: the one not marked as a duplicate, else the lowest."""

@@ -69,6 +69,9 @@ def format_status(status: NetworkStatus) -> str:
         "REJECTED BY,SEGMENT,REASON": _generate_rejection_rows(status),
     }
     sections = [format_table(header.split(","), rows) for header, source in tables.items() if (rows := list(source))]
+    if (hub := max(status.hubs, key=lambda hub: hub.segment_count, default=None)) and hub.segment_count:
+        decoded_size, stored_size = format_size(hub.segment_bytes), format_size(hub.stored_bytes)
+        sections.append(f"The live segments have {decoded_size}. One stored copy of them has {stored_size}.")
     return "\n\n".join([*sections, format_problems(status.problems)])
 
 

@@ -20,7 +20,7 @@ from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError, InvalidRequestError, SegmentPrunedError, UnavailableError
 from replayhub.migrations.catalog_format import migrate_catalog
 from replayhub.names import REPAIR_AGENT, is_segment_id
-from replayhub.segment.verifier import SegmentVerifier
+from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.volume import QUARANTINE, SHARDS
 from replayhub.transport.messages.admin import ListPruneSelectors, LookUpSegments, PruneSegments, VerifyCopies
 from replayhub.transport.messages.base import Upload, normalize_reason
@@ -279,7 +279,8 @@ class _Importer:
             path = self._path / upload.id[:2] / upload.id
             # An earlier release quarantined intact files after read errors.
             content = (path if path.exists() else self._path / QUARANTINE / upload.id).read_bytes()
-            verifier = SegmentVerifier(upload.id, upload.size)
+            upload = msgspec.structs.replace(upload, size=len(content))  # The disk's stored file may be compressed.
+            verifier = StoredFileVerifier(upload.id, upload.size)
             verifier.update(content)
             verifier.finish()
             connection.retry(lambda: connection.channel.put_segment(upload, [content]))

@@ -51,6 +51,7 @@ from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
 from replayhub.store.volume import DiskError
+from replayhub.store.zstd_contexts import release_idle_contexts
 from replayhub.transport.application import Application
 from replayhub.transport.server import Endpoint
 
@@ -227,6 +228,7 @@ class _NodeProcess:
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         node.start_task(repeat_forever(renewer.check_credentials, renewal.CHECK_INTERVAL_SECONDS))
                         node.start_task(unmap_free_blocks())
+                        node.start_task(release_idle_contexts())
                         node.start_task(measure_loop_lag(metrics.loop_lag))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await self._wait_for_stop_or_deletion(stop_requested)

@@ -51,9 +51,11 @@ from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
-from replayhub.node.pass_through import open_file_or_pass_through
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
+from replayhub.node.segment_sources import open_segment_source
+from replayhub.segment.stored_file import StoredFileVerifier
+from replayhub.store.cache import SegmentCache
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import ChunkScheduler
@@ -84,6 +86,9 @@ class HubOptions:
 
 
 class Hub(Node):
+    verifier_type = StoredFileVerifier
+    cache_type = SegmentCache
+
     def __init__(self, environment: Environment, options: HubOptions) -> None:
         super().__init__(environment, options.name, options.initial_settings)
         self.options = options
@@ -302,7 +307,9 @@ class Hub(Node):
                 return await self.uploads.save_segment(upload, chunks)
 
     @contextlib.asynccontextmanager
-    async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
+    async def open_segment(
+        self, principal: Principal, segment_id: str, *, as_stored: bool = False
+    ) -> AsyncIterator[SegmentSource]:
         principal.require_role(*HUBS, *SITES, *OPERATORS)
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
         # A site checks prunes in its own catalog, and this hub may hold the only replica that the site can reach.
@@ -320,8 +327,13 @@ class Hub(Node):
             )
         await self.replicas.detect_missing_file(segment_id)
         pool = self.peer_download_pool if is_peer else self.download_pool
-        opening = open_file_or_pass_through(
-            self, segment_id, may_fetch=not is_peer, may_pass_through=principal.role == "site"
+        opening = open_segment_source(
+            self,
+            principal.name,
+            segment_id,
+            may_fetch=not is_peer,
+            may_follow=principal.role == "site",
+            as_stored=as_stored,
         )
         async with pool.admit(principal.name), self.verify_on_disk_error(segment_id):
             if not is_peer:
@@ -330,7 +342,7 @@ class Hub(Node):
                 yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
 
     async def verify_durable_file(self, segment_id: str) -> None:
-        await self.replicas.verify_replica(segment_id)
+        await self.replicas.verify_replica(segment_id, should_decompress=True)
 
     async def _handle_vouch(self, principal: Principal, request: replication.VouchForReplicas) -> replication.Holdings:
         if not self.rollback_check.is_complete:

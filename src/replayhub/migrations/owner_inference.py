@@ -129,7 +129,7 @@ class OwnerInference:
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> NoReturn:
         self.check_ready()
 
-    def open_segment(self, principal: Principal, segment_id: str) -> NoReturn:
+    def open_segment(self, principal: Principal, segment_id: str, *, as_stored: bool = False) -> NoReturn:
         self.check_ready()
 
 

@@ -8,7 +8,8 @@ from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatu
 DESCRIPTIONS = {
     "ready": "1 unless the node is starting or recovering.",
     "segments": "Live segments in the node's catalog.",
-    "segment_bytes": "Size of the live segments in the node's catalog.",
+    "segment_bytes": "Decoded size of the live segments in the node's catalog.",
+    "stored_bytes": "Size of one stored copy of each live segment, which the storage caps limit.",
     "damaged_rows": "Catalog rows that await repair.",
     "cache_bytes": "Size of the cache.",
     "free_bytes": "Free space on the disk of the segments.",
@@ -82,6 +83,7 @@ def _get_common_values(node: NodeStatus) -> dict[str, float | None]:
         "ready": not node.is_catching_up,
         "segments": node.segment_count,
         "segment_bytes": node.segment_bytes,
+        "stored_bytes": node.stored_bytes,
         "damaged_rows": node.damaged_row_count,
         "cache_bytes": node.cache_bytes,
         "free_bytes": node.free_bytes,

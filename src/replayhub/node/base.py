@@ -26,10 +26,12 @@ from replayhub.node.links import HubLink, HubLinks
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.node.prune_cleanup import PruneCleanup
 from replayhub.node.rollback_check import RollbackCheck
+from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.cache import FREE_SPACE_CHECK_INTERVAL_SECONDS, SegmentCache
 from replayhub.store.chunks import create_chunk_reader
 from replayhub.store.files import SegmentFiles
 from replayhub.store.volume import DiskError
+from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages.base import Empty, R, Request
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentFilter, SegmentPage
@@ -52,6 +54,8 @@ def parse_page_token(page_token: str) -> tuple[int, int]:
 
 class Node(abc.ABC):
     routes: Mapping[type[Request[Any]], Route]
+    verifier_type: type[SegmentVerifier]  # Decides whether this node's files may be compressed.
+    cache_type: type[SegmentCache]
 
     def __init__(self, environment: Environment, name: str, initial_settings: Iterable[Setting]) -> None:
         self.environment = environment
@@ -66,10 +70,12 @@ class Node(abc.ABC):
         self.drain_seal = DrainSeal(self.database, self.disk)
         self.follower = CatalogFollower(self.catalog, self.drain_seal, self.get_hub_state, environment.get_wall_time)
         self.auditor = CatalogAuditor(self.catalog, self.links, environment.random)
-        self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking)
-        cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking)
-        self.cache = SegmentCache(cache_files, self.get_cache_capacity, self.catalog.check_not_pruned)
+        self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking, self.verifier_type)
+        cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking, self.verifier_type)
+        self.cache = self.cache_type(cache_files, self.get_cache_capacity, self.catalog.check_not_pruned)
         self.cache.shares_disk = environment.cache_volume.device_id == environment.durable_volume.device_id
+        # Each holds a zstd window of up to 128 MiB for as long as its client reads.
+        self.decoding_pool = AdmissionPool("decoded downloads", environment.random, slot_count=8, client_slot_count=4)
         self.throughput = ThroughputMonitor()
         self.fetcher = SegmentFetcher(self.catalog, self.cache, self.throughput, self.list_sources, self.start_task)
         self._prune_cleanup = PruneCleanup(self.catalog, self.cache, self.durable_files)
@@ -92,7 +98,7 @@ class Node(abc.ABC):
 
     @abc.abstractmethod
     async def verify_durable_file(self, segment_id: str) -> None:
-        """Hash the replica or outbox file of a segment, if there is one, and handle any damage."""
+        """Hash the decoded replica or outbox file of a segment, if there is one, and handle any damage."""
 
     @abc.abstractmethod
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]: ...
@@ -171,7 +177,7 @@ class Node(abc.ABC):
 
     async def _verify_files(self, segment_id: str) -> None:
         await self.verify_durable_file(segment_id)
-        await self.cache.verify_entry(segment_id)
+        await self.cache.verify_entry(segment_id, should_decompress=True)
 
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
         route = self.routes[type(request)]
@@ -182,11 +188,11 @@ class Node(abc.ABC):
 
     @contextlib.asynccontextmanager
     async def open_segment_file(
-        self, segment_id: str, *, may_fetch: bool, may_pass_through: bool = False
+        self, segment_id: str, *, may_fetch: bool, may_follow: bool = False
     ) -> AsyncIterator[SegmentSource]:
         """Open the durable or the cached file of a segment. With `may_fetch`, download it first if there is none.
 
-        With `may_pass_through` too, read it during that download. R7: the reader must verify the hash itself.
+        With `may_follow` too, read it during that download. R7: the reader must verify the hash itself.
         """
         self.catalog.check_not_pruned(segment_id)
         try:
@@ -197,7 +203,7 @@ class Node(abc.ABC):
             file = None
         if file is None:
             with self.cache.pin(segment_id):
-                if may_pass_through and (incoming := await self.fetcher.join_download(segment_id)):
+                if may_follow and (incoming := await self.fetcher.join_download(segment_id)):
                     self.catalog.check_not_pruned(segment_id)
                     with incoming.open_follower() as follow_chunks:
                         yield SegmentSource(incoming.size, follow_chunks)
@@ -247,7 +253,8 @@ class Node(abc.ABC):
             "name": self.name,
             "credential_expiry_time": self.credential_expiry_time,
             "segment_count": totals.live_count,
-            "segment_bytes": totals.live_bytes,
+            "segment_bytes": totals.decoded_bytes,
+            "stored_bytes": totals.live_bytes,
             "damaged_row_count": len(self.catalog.damaged_positions),
             "cache_bytes": self.cache.used_bytes,
             "free_bytes": self.durable_files.volume.get_free_bytes(),

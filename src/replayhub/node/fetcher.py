@@ -2,10 +2,9 @@
 
 import asyncio
 import contextlib
-import functools
 import logging
 from collections import deque
-from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -15,6 +14,7 @@ from replayhub.errors import (
     AuthenticationError,
     InvalidRequestError,
     NotFoundError,
+    RangeNotSatisfiableError,
     ReplayHubError,
     SegmentPrunedError,
     UnavailableError,
@@ -45,6 +45,10 @@ class _SuspendedError(Exception):
     """A download closed its connection to free the link."""
 
 
+class _OtherFileError(Exception):
+    """A hub holds another stored file of the segment than the one whose first bytes were received."""
+
+
 @dataclass(frozen=True)
 class DownloadDestination:
     create_incoming: Callable[[int], contextlib.AbstractAsyncContextManager[IncomingSegment]]  # Takes the size.
@@ -53,7 +57,7 @@ class DownloadDestination:
 
 @dataclass
 class _PartialDownload:
-    """The bytes received so far. Every hub has the same bytes for an ID, so any hub can supply the remainder."""
+    """The bytes received so far. Any hub whose stored file has the same size and ETag can supply the remainder."""
 
     id: str
     destination: DownloadDestination
@@ -61,12 +65,16 @@ class _PartialDownload:
     may_suspend: bool = True
     transferred_bytes: int = 0  # Including repeated ones.
     incoming: IncomingSegment | None = None
+    etag: str = ""
     senders: dict[HubLink, None] = field(default_factory=dict)
     resources: contextlib.AsyncExitStack = field(default_factory=contextlib.AsyncExitStack)
 
     @property
     def offset(self) -> int:
         return self.incoming.received_bytes if self.incoming else 0
+
+    def is_incomplete(self, expected_size: int) -> bool:
+        return self.offset < (self.incoming.size if self.incoming else expected_size)
 
     @property
     def is_suspended(self) -> bool:
@@ -139,8 +147,10 @@ class SegmentFetcher:
         self, segment_id: str, should_suspend: Callable[[], bool] = lambda: False
     ) -> tuple[_PartialDownload, "asyncio.Task[ReplayHubError | None]"]:
         if segment_id not in self._downloads:
-            create_incoming = functools.partial(self._cache.create_incoming, segment_id)
-            partial = _PartialDownload(segment_id, DownloadDestination(create_incoming, self._cache.insert))
+            destination = DownloadDestination(
+                lambda size: self._create_cached_file(segment_id, size), self._cache.insert
+            )
+            partial = _PartialDownload(segment_id, destination)
             task = self._start_task(self._fill_cache(partial))
             task.add_done_callback(lambda _task: self._changed.notify())
             self._downloads[segment_id] = partial, task
@@ -148,12 +158,18 @@ class SegmentFetcher:
         partial.suspension_conditions.append(should_suspend)
         return partial, task
 
+    def _create_cached_file(
+        self, segment_id: str, size: int
+    ) -> contextlib.AbstractAsyncContextManager[IncomingSegment]:
+        add = self._catalog.get_add(segment_id)
+        return self._cache.create_incoming(segment_id, size, add.size if add else size)
+
     async def _fill_cache(self, partial: _PartialDownload) -> ReplayHubError | None:
         add = None
         try:
             add = self._catalog.get_add(partial.id)
             if not await self._cache.verify_entry(partial.id):
-                await self._try_sources(partial, add.size if add else TYPICAL_SEGMENT_BYTES)
+                await self._try_sources(partial, add.stored_size if add else TYPICAL_SEGMENT_BYTES)
         except NotFoundError:
             if add:
                 return UnavailableError(f"No reachable hub holds segment {partial.id}.")
@@ -173,6 +189,7 @@ class SegmentFetcher:
         """Use one hub at a time, so that no byte is downloaded twice. A slow hub is tried again after the others."""
         queue = deque(self._list_sources(partial.id))
         slow_links: set[HubLink] = set()
+        restarted_links: set[HubLink] = set()
         errors: list[ReplayHubError] = []
         empty_suspension_count = 0
         while queue:
@@ -193,23 +210,34 @@ class SegmentFetcher:
             except _OverdueError:
                 slow_links.add(link)
                 queue.append(link)
+            except (_OtherFileError, RangeNotSatisfiableError):
+                errors.append(UnavailableError(f"Hub {link.name} holds another stored file of segment {partial.id}."))
+                if link not in restarted_links:
+                    restarted_links.add(link)
+                    queue.appendleft(link)
+                    await partial.reset()
             except ReplayHubError as error:
                 errors.append(error)
-                if isinstance(error, UnreachableError) and start_offset < partial.offset < size:
+                if (
+                    isinstance(error, UnreachableError)
+                    and start_offset < partial.offset
+                    and partial.is_incomplete(size)
+                ):
                     queue.appendleft(link)
             if partial.incoming and not partial.incoming.is_resumable:
                 await partial.reset()
         raise select_error(errors)
 
     async def _download_from(self, link: HubLink, partial: _PartialDownload, size: int, *, may_abandon: bool) -> None:
-        with self.source_load.track_download(link, size - partial.offset) as deadline:
+        remaining_bytes = partial.incoming.size - partial.offset if partial.incoming else size
+        with self.source_load.track_download(link, remaining_bytes) as deadline:
             task = asyncio.create_task(self._receive_remainder(link, partial, deadline))
             try:
                 while not task.done():
-                    if partial.is_suspended and partial.offset < size:
+                    if partial.is_suspended and partial.is_incomplete(size):
                         raise _SuspendedError  # If it only stopped reading, the hub would fill the receive buffer.
                     deadline.extend_if_buffered()
-                    if may_abandon and deadline.is_overdue and partial.offset < size:
+                    if may_abandon and deadline.is_overdue and partial.is_incomplete(size):
                         raise _OverdueError(f"Hub {link.name} is too slow.")
                     await asyncio.wait([task], timeout=CHECK_INTERVAL_SECONDS)
             finally:
@@ -218,11 +246,14 @@ class SegmentFetcher:
 
     async def _receive_remainder(self, link: HubLink, partial: _PartialDownload, deadline: ProgressDeadline) -> None:
         async with link.channel.get_segment(partial.id, partial.offset) as download:
+            if partial.incoming and (download.size, download.etag) != (partial.incoming.size, partial.etag):
+                raise _OtherFileError
             partial.senders[link] = None
-            try:
+            async with self._report_damage(partial):
                 if partial.incoming is None:
                     creation = partial.destination.create_incoming(download.size)
                     partial.incoming = await partial.resources.enter_async_context(creation)
+                    partial.etag = download.etag
                     self._changed.notify()
                     await self._cache.reclaim_space(0)  # Concurrent downloads may have counted on the same space.
                 async with (
@@ -230,13 +261,19 @@ class SegmentFetcher:
                     contextlib.aclosing(self._meter_chunks(download, partial, deadline)) as chunks,
                 ):
                     await partial.incoming.receive(chunks)
-            except InvalidRequestError as error:
-                names = " or ".join(sender.name for sender in partial.senders)
-                logger.warning("Hub %s sent damaged bytes for segment %s: %s", names, partial.id, error)
-                self._start_task(call_each(partial.senders, ReportCorruption(partial.id)))
-                await partial.reset()
-                raise UnavailableError(f"Hub {names} sent damaged bytes for segment {partial.id}.") from error
-        await partial.destination.publish(partial.incoming)
+        async with self._report_damage(partial):  # A site decodes the file now.
+            await partial.destination.publish(partial.incoming)
+
+    @contextlib.asynccontextmanager
+    async def _report_damage(self, partial: _PartialDownload) -> AsyncIterator[None]:
+        try:
+            yield
+        except InvalidRequestError as error:
+            names = " or ".join(sender.name for sender in partial.senders)
+            logger.warning("Hub %s sent damaged bytes for segment %s: %s", names, partial.id, error)
+            self._start_task(call_each(partial.senders, ReportCorruption(partial.id)))
+            await partial.reset()
+            raise UnavailableError(f"Hub {names} sent damaged bytes for segment {partial.id}.") from error
 
     async def _meter_chunks(
         self, download: Download, partial: _PartialDownload, deadline: ProgressDeadline
@@ -244,7 +281,6 @@ class SegmentFetcher:
         """Yield the new bytes. Repeated ones count as progress too."""
         repeated_bytes = download.repeated_bytes
         async for chunk in download.chunks:
-            self.downloaded_bytes += len(chunk)
             partial.transferred_bytes += len(chunk)
             self.meter.record_bytes(len(chunk))
             deadline.record_progress(len(chunk))
@@ -252,5 +288,10 @@ class SegmentFetcher:
                 if repeated_bytes < len(chunk):
                     yield chunk[repeated_bytes:]
                 repeated_bytes = max(0, repeated_bytes - len(chunk))
-                if self.rate_limiter:
-                    await self.rate_limiter.consume(len(chunk))
+                await self.record_downloaded_bytes(len(chunk))
+
+    async def record_downloaded_bytes(self, byte_count: int) -> None:
+        """Count bytes as they crossed the network, and wait until the rate limit allows the next ones."""
+        self.downloaded_bytes += byte_count
+        if self.rate_limiter:
+            await self.rate_limiter.consume(byte_count)

@@ -43,7 +43,7 @@ class OutputMeter:
         for add in filter(self._is_counted, adds):
             by_hour.setdefault(int(add.time // HOUR_SECONDS), []).append(add)
         for hour, group in by_hour.items():
-            transaction.execute(_UPSERT, hour, group[0].time, sum(add.size for add in group))
+            transaction.execute(_UPSERT, hour, group[0].time, sum(add.stored_size for add in group))
 
     def get_bytes_per_second(self) -> float:
         """Return the mean over the last day, or over the network's life if that is shorter."""

@@ -5,7 +5,8 @@ from collections.abc import AsyncGenerator, AsyncIterable, Iterator
 from replayhub.catalog.settings import ColumnSchema, Settings, TaskSchema
 from replayhub.catalog.view import CatalogView
 from replayhub.errors import InvalidSegmentError, SchemaMismatchError
-from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header, has_complete_header
+from replayhub.segment.header import SegmentHeader
+from replayhub.segment.stored_file import MAX_PREAMBLE_BYTES, decode_stored_header, has_complete_stored_header
 from replayhub.store.volume import Chunk
 
 MAX_REPORTED_DIFFERENCE_COUNT = 5
@@ -54,10 +55,10 @@ async def enforce_schema(
             yield chunk
             continue
         withheld_bytes = len(prefix)
-        prefix += chunk[:MAX_HEADER_BYTES]
-        if has_complete_header(prefix):
+        prefix += chunk[:MAX_PREAMBLE_BYTES]
+        if has_complete_stored_header(prefix):
             if catalog.get_add(segment_id) is None:
-                check_schema(catalog.settings, decode_header(prefix))
+                check_schema(catalog.settings, decode_stored_header(prefix))
             yield bytes(prefix[:withheld_bytes]) + chunk if withheld_bytes else chunk
             prefix = None
     if prefix:

@@ -24,13 +24,13 @@ class SegmentVerifier:
         view, start, stop = memoryview(chunk), self._offset, self._offset + len(chunk)
         self.check_length(stop)
         if self.header is None:
-            self._prefix += view[:MAX_HEADER_BYTES]
+            self._prefix += view[: 2 * MAX_HEADER_BYTES]  # Enough for the preamble of a compressed file too.
             self._parse_header()
         for bool_start, bool_stop in self._bool_ranges:
             overlap = view[max(0, bool_start - start) : max(0, bool_stop - start)]
             if overlap and bytes(overlap).translate(None, b"\0\1"):
                 raise InvalidSegmentError("The segment is not canonical: a bool column has a byte other than 0 or 1.")
-        self._hasher.update(view)
+        self._hash_chunk(view)
         self._offset = stop
 
     def finish(self) -> SegmentHeader:
@@ -38,9 +38,15 @@ class SegmentVerifier:
             raise HashMismatchError(f"Segment {self.segment_id} ends after {self._offset} of {self.size} bytes.")
         if self.header is None:
             raise InvalidSegmentError(f"Not a valid segment: its {self.size} bytes end inside the header.")
-        if (actual_id := self._hasher.hexdigest()) != self.segment_id:
-            raise HashMismatchError(f"The bytes sent as segment {self.segment_id} have the BLAKE3 hash {actual_id}.")
+        self._check_hash(self._hasher.hexdigest())
         return self.header
+
+    def _hash_chunk(self, view: memoryview) -> None:
+        self._hasher.update(view)
+
+    def _check_hash(self, actual_hash: str) -> None:
+        if actual_hash != self.segment_id:
+            raise HashMismatchError(f"The bytes sent as segment {self.segment_id} have the BLAKE3 hash {actual_hash}.")
 
     def _parse_header(self) -> None:
         if not has_complete_header(self._prefix):

@@ -15,6 +15,7 @@ from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
+from replayhub.segment.verifier import SegmentVerifier
 from replayhub.site.agents.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import Cursor, CursorStore
@@ -40,6 +41,7 @@ from replayhub.site.outbox.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENC
 from replayhub.site.recovery.cursor_merge import CursorMerger
 from replayhub.site.recovery.procedure import SiteRecovery, is_registered
 from replayhub.site.reports import reporter
+from replayhub.store.decoding_cache import DecodingCache
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, reader, safety, status
@@ -68,6 +70,9 @@ class SiteOptions:
 
 
 class Site(Node):
+    verifier_type = SegmentVerifier
+    cache_type = DecodingCache
+
     def __init__(self, environment: Environment, options: SiteOptions) -> None:
         super().__init__(environment, options.name, options.initial_hubs)
         self.options = options
@@ -244,7 +249,10 @@ class Site(Node):
             return await self.unchecked_publications.enqueue_segment(principal.token_hash, upload, chunks)
 
     @contextlib.asynccontextmanager
-    async def open_segment(self, principal: Principal, segment_id: str) -> AsyncIterator[SegmentSource]:
+    async def open_segment(
+        self, principal: Principal, segment_id: str, *, as_stored: bool = False
+    ) -> AsyncIterator[SegmentSource]:
+        """A site stores segments decoded, so `as_stored` changes nothing."""
         await self.rollback_check.wait_for_first_attempt()
         self.check_ready()
         async with self._segment_reads.open_segment(principal.name, segment_id) as source:

@@ -92,13 +92,13 @@ class SegmentCache:
         entry = self._entries.get(segment_id)
         return entry if entry and entry.trusted_until > get_time() else None
 
-    async def verify_entry(self, segment_id: str) -> bool:
+    async def verify_entry(self, segment_id: str, *, should_decompress: bool = False) -> bool:
         """Hash a cached file, and discard it if it is damaged. Return whether it is now ready."""
         async with self._locks.hold(segment_id):
             if segment_id not in self._entries:
                 return False
             try:
-                header = await self.files.verify_file(segment_id)
+                header = await self.files.verify_file(segment_id, should_decompress=should_decompress)
             except DiskError:  # It may be the last copy. It stays unverified until it is readable, replaced or evicted.
                 if entry := self._entries.get(segment_id):
                     entry.trusted_until = 0.0
@@ -121,7 +121,8 @@ class SegmentCache:
                 del self._pin_counts[segment_id]
 
     @contextlib.asynccontextmanager
-    async def create_incoming(self, segment_id: str, size: int) -> AsyncIterator[IncomingSegment]:
+    async def create_incoming(self, segment_id: str, size: int, segment_size: int) -> AsyncIterator[IncomingSegment]:
+        """Receive a stored file of `size` bytes, which is expected to decode to `segment_size`."""
         await self.reclaim_space(size)
         async with self.files.create_incoming(segment_id, size) as incoming:
             yield incoming

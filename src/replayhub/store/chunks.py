@@ -1,5 +1,6 @@
 """Reads a range of a file in chunks, without blocking the event loop."""
 
+import contextlib
 import functools
 from collections.abc import AsyncGenerator, Callable
 
@@ -32,3 +33,8 @@ def create_chunk_reader(
             yield chunk
 
     return read_chunks
+
+
+async def read_range(read_chunks: ChunkReader, start: int, stop: int) -> bytes:
+    async with contextlib.aclosing(read_chunks(start, stop)) as chunks:
+        return b"".join([chunk async for chunk in chunks])

@@ -1,29 +1,39 @@
 """Shares the space of a volume and a bounded amount of memory among transfers, and verifies and deletes its files."""
 
+import asyncio
 import contextlib
 import functools
 import math
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Collection, Container, Iterable
+from collections.abc import AsyncIterator, Callable, Collection, Container, Iterable, Iterator
 
 from replayhub.concurrency import BlockingRunner, TimedRunner, get_time
 from replayhub.errors import InvalidRequestError, ReplayHubError, StorageFullError, UnavailableError
-from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_header
+from replayhub.segment.header import SegmentHeader
+from replayhub.segment.stored_file import MAX_PREAMBLE_BYTES, decode_stored_header
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT
-from replayhub.store.chunks import read_chunk
+from replayhub.store.chunks import ChunkReader, create_chunk_reader, read_chunk
+from replayhub.store.decompression import verify_decompressed
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import DiskError, FileStatus, ReadableFile, TemporaryFile, Volume
 
 MAX_TRANSFER_BLOCK_COUNT = 8
+MAX_DECOMPRESSION_COUNT = 4  # Each holds a window of up to 128 MiB, and waits for no peer.
 CREATION_FAILURE_LIFETIME_SECONDS = 60.0  # An idle node makes no further attempt that would clear the failure.
 CATALOG_RESERVE_BYTES = 64 * 1024 * 1024
 """Segments never take the last free bytes of a disk, so that the catalog can still sync and prune."""
 
 
 class SegmentFiles:
-    def __init__(self, volume: Volume, run_blocking: BlockingRunner) -> None:
+    """`verifier_type` decides whether a file of the volume may be compressed."""
+
+    def __init__(
+        self, volume: Volume, run_blocking: BlockingRunner, verifier_type: type[SegmentVerifier] = SegmentVerifier
+    ) -> None:
         self.volume = volume
+        self.decompression_slots = asyncio.Semaphore(MAX_DECOMPRESSION_COUNT)
+        self._verifier_type = verifier_type
         self.run_blocking = TimedRunner(run_blocking)
         self.incoming_bytes = 0
         self.incoming_ids: list[str] = []  # One item for each open transfer.
@@ -61,36 +71,62 @@ class SegmentFiles:
     def get_spare_bytes(self) -> int:
         return self.volume.get_free_bytes() - self.incoming_bytes - CATALOG_RESERVE_BYTES
 
-    @contextlib.asynccontextmanager
-    async def create_incoming(self, segment_id: str, size: int) -> AsyncIterator[IncomingSegment]:
-        """Reserve space for a transfer. Unless it is published, its bytes are discarded on exit."""
-        verifier = SegmentVerifier(segment_id, size)
+    def check_space(self, size: int) -> None:
         if size > (spare_bytes := self.get_spare_bytes()):
             raise StorageFullError(
                 f"The segment needs {size} bytes, but the disk has {max(0, spare_bytes)} to spare. Free disk space."
             )
-        self.incoming_bytes += size
-        self.incoming_ids.append(segment_id)
+
+    @contextlib.asynccontextmanager
+    async def create_temporary_file(self) -> AsyncIterator[TemporaryFile]:
         created: list[TemporaryFile] = []  # Filled by the thread, so that a cancelled creation is cleaned up too.
         try:
             await self.incoming_runner(lambda: created.append(self.volume.create_temporary_file()))
             self._creation_failure = None
-            incoming = IncomingSegment(
-                verifier, self.volume, created[0], self.incoming_runner, self._get_block_allowance
-            )
-            with contextlib.closing(incoming):
-                yield incoming
+            yield created[0]
         except (DiskError, StorageFullError) as error:  # Free bytes do not show a lack of inodes or of quota.
             if not created:
                 self._creation_failure = get_time(), str(error)
             raise
         finally:
-            self.incoming_bytes -= size
-            self.incoming_ids.remove(segment_id)
             if created:
                 await self.run_blocking(created[0].close)
 
-    async def verify_file(self, segment_id: str, *, from_disk: bool = False) -> SegmentHeader | None:
+    @contextlib.asynccontextmanager
+    async def create_incoming(
+        self, segment_id: str, size: int, verifier_type: type[SegmentVerifier] | None = None
+    ) -> AsyncIterator[IncomingSegment]:
+        """Reserve space for a transfer. Unless it is published, its bytes are discarded on exit."""
+        verifier = (verifier_type or self._verifier_type)(segment_id, size)
+        self.check_space(size)
+        with contextlib.ExitStack() as reservation:
+            reservation.enter_context(self._reserve_transfer(segment_id, size))
+            async with self.create_temporary_file() as file:
+                incoming = IncomingSegment(verifier, self.volume, file, self.incoming_runner, self._get_block_allowance)
+                with reservation, contextlib.closing(incoming):  # Released first: a published file is counted already.
+                    yield incoming
+
+    @contextlib.contextmanager
+    def _reserve_transfer(self, segment_id: str, size: int) -> Iterator[None]:
+        self.incoming_bytes += size
+        self.incoming_ids.append(segment_id)
+        try:
+            yield
+        finally:
+            self.incoming_bytes -= size
+            self.incoming_ids.remove(segment_id)
+
+    async def verify_decompressed(
+        self, segment_id: str, header: SegmentHeader, read_chunks: ChunkReader, stored_size: int
+    ) -> None:
+        """Raise InvalidSegmentError if a complete stored file is compressed, and does not decode to its segment."""
+        if stored_size != header.size:
+            async with self.decompression_slots, contextlib.aclosing(read_chunks(0, stored_size)) as chunks:
+                await verify_decompressed(segment_id, header, chunks, self.run_blocking)
+
+    async def verify_file(
+        self, segment_id: str, *, from_disk: bool = False, should_decompress: bool = False
+    ) -> SegmentHeader | None:
         """Hash a file. Return its header, or None if it is missing or damaged. Raise DiskError if it is unreadable."""
         file = self.volume.open_uncached(segment_id) if from_disk else self.volume.open_file(segment_id)
         if file is None:
@@ -103,10 +139,13 @@ class SegmentFiles:
             return len(chunk)
 
         try:
-            verifier, offset = SegmentVerifier(segment_id, file.size), 0
+            verifier, offset = self._verifier_type(segment_id, file.size), 0
             while offset < file.size:  # Only bytes that were read can prove damage, so a short read skips none.
                 offset += await self.run_blocking(functools.partial(hash_chunk, offset))
             header = verifier.finish()
+            if should_decompress:
+                read_chunks = create_chunk_reader(file, self.run_blocking, BLOCK_BYTES)
+                await self.verify_decompressed(segment_id, header, read_chunks, file.size)
         except InvalidRequestError:
             return None
         finally:
@@ -136,7 +175,7 @@ class SegmentFiles:
         with contextlib.suppress(ReplayHubError):
             if file := self.volume.open_file(segment_id):
                 with contextlib.closing(file):
-                    return decode_header(bytes(file.read(0, MAX_HEADER_BYTES)))
+                    return decode_stored_header(bytes(file.read(0, MAX_PREAMBLE_BYTES)))
         return None
 
     def get_size(self, segment_id: str) -> int | None:

@@ -7,7 +7,7 @@ import contextlib
 from collections.abc import Iterable, Mapping
 
 from replayhub.errors import InvalidRequestError, UnavailableError
-from replayhub.segment.verifier import SegmentVerifier
+from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.volume import Volume
 
 MAX_SMALL_SEGMENT_BYTES = 32 * 1024
@@ -15,7 +15,7 @@ MAX_SMALL_SEGMENT_BYTES = 32 * 1024
 
 def _is_intact(segment_id: str, content: bytes) -> bool:
     try:
-        verifier = SegmentVerifier(segment_id, len(content))
+        verifier = StoredFileVerifier(segment_id, len(content))
         verifier.update(content)
         verifier.finish()
     except InvalidRequestError:

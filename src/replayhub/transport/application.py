@@ -23,13 +23,14 @@ from replayhub.errors import (
 )
 from replayhub.names import validate_segment_id
 from replayhub.store.volume import Chunk
-from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, decode_body
+from replayhub.transport.body_length import create_length_headers, parse_body_length
 from replayhub.transport.connection_limits import ConnectionLimiter
 from replayhub.transport.exchange import Exchange
 from replayhub.transport.messages.base import (
     API_PREFIX,
     REPLICAS_PATH,
     SEGMENTS_PATH,
+    STORED_FORM_QUERY,
     Upload,
     get_request_path,
 )
@@ -185,7 +186,7 @@ class Application:
     async def _receive_segment(self, exchange: Exchange, segment_id: str) -> None:
         principal = self._service.authenticate(exchange.get_token())
         try:
-            size, chunks = decode_body(exchange.scope.headers.get, self._read_authenticated_chunks(exchange))
+            size = parse_body_length(exchange.scope.headers.get)
         except ValueError as error:
             raise InvalidRequestError(f"Invalid upload: {error}.") from error
         fields = dict(urllib.parse.parse_qsl(exchange.scope.query_string)) | {
@@ -199,17 +200,18 @@ class Application:
             raise InvalidRequestError(f"Invalid query parameter: {error}.") from error
         if upload.save_time is not None:  # A publisher could otherwise evade a recall by time.
             principal.require_role("operator")
+        chunks = self._read_authenticated_chunks(exchange)
         exchange.send_message(await self._service.put_segment(principal, upload, chunks))
 
     async def _send_segment(self, exchange: Exchange, segment_id: str) -> None:
-        token = exchange.get_token()
-        async with self._service.open_segment(self._service.authenticate(token), segment_id) as source:
+        token, as_stored = exchange.get_token(), exchange.scope.query_string == STORED_FORM_QUERY
+        principal = self._service.authenticate(token)
+        async with self._service.open_segment(principal, segment_id, as_stored=as_stored) as source:
             byte_range = parse_range(exchange.scope.headers.get("range"), source.size)
             start, stop = byte_range or (0, source.size)
-            # A node asks for zstd alone when its link is slow. A range would refer to the encoded bytes.
-            is_link_slow = exchange.scope.headers.get("accept-encoding") == ZSTD_ENCODING and not byte_range
-            headers, chunks = await ENCODER.encode_body(source.read_chunks(start, stop), stop - start, is_link_slow)
-            headers += [
+            headers = [
+                *create_length_headers(stop - start),
+                ("etag", f'"{source.etag}"'),
                 ("content-type", "application/octet-stream"),
                 ("accept-ranges", "bytes"),
                 ("cache-control", "no-store"),
@@ -217,6 +219,7 @@ class Application:
             if byte_range:
                 headers.append(("content-range", f"bytes {start}-{stop - 1}/{source.size}"))
             exchange.start_stream(206 if byte_range else 200, headers)
-            async for chunk in chunks:
-                self._service.authenticate(token)  # A revocation also ends transfers that are in progress.
-                await exchange.send_chunk(chunk)
+            async with contextlib.aclosing(source.read_chunks(start, stop)) as chunks:
+                async for chunk in chunks:
+                    self._service.authenticate(token)  # A revocation also ends transfers that are in progress.
+                    await exchange.send_chunk(chunk)

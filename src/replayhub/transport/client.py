@@ -18,10 +18,12 @@ from pyreqwest.response import Response
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import UnreachableError
 from replayhub.store.volume import Chunk
-from replayhub.transport.compression import ENCODER, ZSTD_ENCODING, LinkMeter, decode_body
+from replayhub.transport.body_length import create_length_headers, parse_body_length
+from replayhub.transport.link_meter import LinkMeter
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     SEGMENTS_PATH,
+    STORED_FORM_QUERY,
     Empty,
     R,
     Request,
@@ -214,13 +216,11 @@ class HttpsChannel:
             return cast("R", decode_response(self._url, response.status, body, response_type))
 
     async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult:
-        headers, chunks = await ENCODER.encode_body(chunks, upload.size, self._upload_meter.should_compress)
-        builder = self._build_request("PUT", upload.get_path()).headers(headers)
+        builder = self._build_request("PUT", upload.get_path()).headers(create_length_headers(upload.size))
         total_seconds = INACTIVITY_TIMEOUT_SECONDS + upload.size / MIN_AVERAGE_UPLOAD_BYTES_PER_SECOND
         builder = builder.timeout(timedelta(seconds=total_seconds))
         min_rate = max(MIN_UPLOAD_BYTES_PER_SECOND, self._upload_meter.min_bytes_per_second / MAX_SLOWDOWN_FACTOR)
         with self._upload_meter.measure_transfer() as transfer, _translate_client_errors(self._url):
-            transfer.decoded_length = upload.size
             async with (
                 asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS) as inactivity,
                 contextlib.aclosing(_RequestBody(transfer.count_chunks(chunks), inactivity, min_rate)) as request_body,
@@ -231,14 +231,12 @@ class HttpsChannel:
 
     @contextlib.asynccontextmanager
     async def get_segment(self, segment_id: str, offset: int = 0) -> AsyncIterator[Download]:
-        builder = self._build_request("GET", SEGMENTS_PATH + segment_id)
+        builder = self._build_request("GET", f"{SEGMENTS_PATH}{segment_id}?{STORED_FORM_QUERY}")
         is_fast = self._download_meter.min_bytes_per_second > DOWNLOAD_CHUNK_BYTES  # False after a timeout.
         chunk_bytes = DOWNLOAD_CHUNK_BYTES if is_fast else MIN_DOWNLOAD_CHUNK_BYTES
         builder = builder.streamed_read_buffer_limit(chunk_bytes)
         if offset:
             builder = builder.header("range", f"bytes={offset}-")
-        elif self._download_meter.should_compress:
-            builder = builder.header("accept-encoding", ZSTD_ENCODING)
         with self._download_meter.measure_transfer() as transfer:
             async with contextlib.AsyncExitStack() as stack:
                 with self._response_timeout.measure_delay() as timeout_seconds:
@@ -248,13 +246,13 @@ class HttpsChannel:
                 if response.status != 200 and not start:
                     body = await self._read_body(response, INACTIVITY_TIMEOUT_SECONDS)
                     raise decode_error(self._url, response.status, body)
-                chunks = self._read_chunks(response, chunk_bytes, INACTIVITY_TIMEOUT_SECONDS)
+                chunks = transfer.count_chunks(self._read_chunks(response, chunk_bytes, INACTIVITY_TIMEOUT_SECONDS))
                 try:
-                    transfer.decoded_length, chunks = decode_body(response.get_header, transfer.count_chunks(chunks))
+                    length = parse_body_length(response.get_header)
                 except ValueError as error:
                     raise UnreachableError(f"A proxy altered a response of {self._url}: {error}.") from error
-                size = check_segment_size(self._url, start + transfer.decoded_length)
-                yield Download(size, chunks, repeated_bytes=offset - start)
+                size = check_segment_size(self._url, start + length)
+                yield Download(size, chunks, offset - start, response.get_header("etag") or "")
 
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):

@@ -36,6 +36,7 @@ class Route:
 class SegmentSource(NamedTuple):
     size: int
     read_chunks: Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
+    etag: str = ""  # The hash of these bytes: the checksum of a compressed file, or else the segment's ID.
 
 
 class Service(Protocol):
@@ -51,13 +52,17 @@ class Service(Protocol):
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult: ...
 
-    def open_segment(self, principal: Principal, segment_id: str) -> AbstractAsyncContextManager[SegmentSource]: ...
+    def open_segment(
+        self, principal: Principal, segment_id: str, *, as_stored: bool = False
+    ) -> AbstractAsyncContextManager[SegmentSource]:
+        """Open the decoded segment or, with `as_stored`, this node's stored file of it."""
 
 
 class Download(NamedTuple):
-    size: int  # Of the whole segment.
+    size: int  # Of the whole stored file.
     chunks: AsyncIterator[Chunk]
     repeated_bytes: int = 0  # How far before the requested offset `chunks` start, because a proxy ignored `Range`.
+    etag: str = ""  # Two hubs may hold different stored files of one segment.
 
 
 class Channel(Protocol):
@@ -68,4 +73,5 @@ class Channel(Protocol):
 
     async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult: ...
 
-    def get_segment(self, segment_id: str, offset: int = 0) -> AbstractAsyncContextManager[Download]: ...
+    def get_segment(self, segment_id: str, offset: int = 0) -> AbstractAsyncContextManager[Download]:
+        """Download a hub's stored file of a segment."""

@@ -17,7 +17,7 @@ from replayhub.errors import InvalidRequestError, NotFoundError, SegmentPrunedEr
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.node.links import HubLinks
 from replayhub.segment.header import SegmentHeader
-from replayhub.segment.verifier import SegmentVerifier
+from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.files import SegmentFiles
 
 logger = logging.getLogger(__name__)
@@ -92,7 +92,7 @@ class ConflictResolver:
         for link in list(self._links):
             with contextlib.suppress(NotFoundError, SegmentPrunedError):
                 async with link.channel.get_segment(segment_id) as download:
-                    verifier = SegmentVerifier(segment_id, download.size)
+                    verifier = StoredFileVerifier(segment_id, download.size)
                     async for chunk in download.chunks:
                         verifier.update(chunk)
                     return verifier.finish()

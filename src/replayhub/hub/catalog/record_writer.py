@@ -42,6 +42,8 @@ class RecordWriter:
             add = Add(
                 digest, header.task, header.size, header.row_count, upload.site, upload.agent, time, earliest_time
             )
+            if upload.size != header.size:
+                add = msgspec.structs.replace(add, compressed_size=upload.size)
             if upload.save_time is not None:  # An import.
                 dot = None if upload.replaced_stream is None else Dot(upload.replaced_stream, upload.replaced_sequence)
                 add = msgspec.structs.replace(

@@ -145,7 +145,7 @@ class Membership:
         hubs = await self._fetch_statuses(set(leaving.successors))
         capacities = [get_replica_capacity(hub, may_prune=may_prune) for hub in hubs]
         totals = self._node.catalog.get_totals()
-        live_bytes = max([totals.live_bytes, *(hub.segment_bytes for hub in hubs)])
+        live_bytes = max([totals.live_bytes, *(hub.stored_bytes for hub in hubs)])
         if len(hubs) < COPY_COUNT:
             raise ConflictError(f"{leaving.name} cannot drain: fewer than {COPY_COUNT} other hubs answer. Start them.")
         if excess_bytes := compute_drain_excess(Totals(totals.live_count, live_bytes), capacities):

@@ -142,8 +142,15 @@ class ReplicaStore:
         The file was verified, and it, its name and its row are synced. It replaced any older file, so a re-upload
         repairs damage.
         """
-        await incoming.receive(chunks)
+        await self.receive_replica(incoming, chunks)
         await self.publish_replica(incoming, upload)
+
+    async def receive_replica(self, incoming: IncomingSegment, chunks: AsyncIterable[Chunk]) -> None:
+        await incoming.receive(chunks)
+        # P1, R7: a checksum from a site proves nothing, so each hub of a save hashes the decoded bytes itself.
+        if incoming.size != (header := incoming.get_header()).size:
+            with incoming.open_follower(UPLOAD_CHUNK_BYTES) as read_chunks:
+                await self._files.verify_decompressed(incoming.id, header, read_chunks, incoming.size)
 
     async def publish_replica(self, incoming: IncomingSegment, upload: Upload) -> None:
         # If the rename fails, the row must not make an older, unusable file of that name count as a copy.
@@ -238,12 +245,14 @@ class ReplicaStore:
             await self._files.run_blocking(lambda: self._volume.sync_names([replica.id]))
             try:
                 await self._files.run_blocking(lambda: self._volume.sync_file(replica.id))
-                header = await self._files.verify_file(replica.id, from_disk=True)
+                # The file may be one that matches its checksum and failed to decode, if its quarantine failed too.
+                header = await self._files.verify_file(replica.id, from_disk=True, should_decompress=True)
+                size = self._files.get_size(replica.id) or 0
             except DiskError:
                 return False
             if header:  # P2: the file and its name are synced, and the bytes that were hashed came from the disk.
                 self._node.catalog.check_not_pruned(replica.id)  # R8
-                await self.index.insert_held([msgspec.structs.replace(replica, size=header.size)])
+                await self.index.insert_held([msgspec.structs.replace(replica, size=size)])
                 self._finish_storing([replica.id])
             return header is not None
 
@@ -318,13 +327,19 @@ class ReplicaStore:
         # R6: a marked replica is never vouched for, so two hubs that evict concurrently cannot count each other.
         return self.list_held(segment_id for segment_id in verified_ids if segment_id not in errors)
 
-    async def verify_replica(self, segment_id: str, *, from_disk: bool = False) -> SegmentHeader | None:
+    async def verify_replica(
+        self, segment_id: str, *, from_disk: bool = False, should_decompress: bool = False
+    ) -> SegmentHeader | None:
         """Hash a replica, and return its header if it is good. Otherwise schedule its repair."""
         async with self._locks.hold(segment_id):
             if self.index.get_state(segment_id) != ReplicaState.HELD and not self._volume.get_status(segment_id):
                 return None
             try:
-                if header := await self._files.verify_file(segment_id, from_disk=from_disk):
+                header = await self._files.verify_file(
+                    segment_id, from_disk=from_disk, should_decompress=should_decompress
+                )
+                if header:
+                    await self._correct_size(segment_id)
                     return header
                 # A crash during an upload or an eviction also leaves a row without a file. Neither counted as a copy.
                 logger.warning("The replica of %s is missing or damaged, and will be fetched again.", segment_id)
@@ -336,6 +351,13 @@ class ReplicaStore:
             if self.index.get_state(segment_id) == ReplicaState.HELD:
                 await self.index.set_state([segment_id], ReplicaState.MISSING)
             return None
+
+    async def _correct_size(self, segment_id: str) -> None:
+        """A crash while another stored file replaces a replica can leave the row of one with the file of the other."""
+        status = self._volume.get_status(segment_id)
+        for replica in self.index.get_replicas([segment_id]):
+            if status and replica.state == ReplicaState.HELD and replica.size != status.size:
+                await self.index.insert_held([replica._replace(size=status.size).get_upload()])
 
     @contextlib.contextmanager
     def mark_for_eviction(self, segment_ids: list[str]) -> Iterator[int]:

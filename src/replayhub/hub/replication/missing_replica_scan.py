@@ -105,7 +105,7 @@ class Census:
         if not absent:
             return BitMap64()
         survey = await self._surveyor.survey_hubs(list(absent))
-        uploads = [Upload(add.id, add.size, add.agent, add.site) for add in absent.values()]
+        uploads = [Upload(add.id, add.stored_size, add.agent, add.site) for add in absent.values()]
         single = [upload for upload in uploads if survey.count_replicas(upload.id) == 1]
         if survey.is_complete:
             await self._index.insert_missing(single, copy_count=1, is_requested=False)

@@ -54,8 +54,8 @@ class Repairer:
         for replica in await self._replicas.exclude_pruned(due):
             if self._replicas.has_file(replica):
                 replicas.append(replica)
-            elif header := await self._replicas.verify_replica(replica.id):
-                await self._index.insert_held([replica._replace(size=header.size).get_upload()])
+            else:
+                await self._replicas.verify_replica(replica.id)
         if replicas:
             survey = await self._surveyor.survey_hubs([replica.id for replica in replicas])
             await self._execute_plans(replicas, survey)

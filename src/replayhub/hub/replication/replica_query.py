@@ -156,7 +156,7 @@ class Surveyor:
         batch_bytes = 0
         for add in adds:
             results[add.id] = False
-            batch_bytes += max(add.size, MIN_HASH_COST_BYTES)
+            batch_bytes += max(add.stored_size, MIN_HASH_COST_BYTES)
             if batch_bytes >= HASH_BATCH_BYTES:
                 break
         for _ in range(2):  # One round can miss a copy that is moving.

@@ -70,7 +70,10 @@ class UploadReceiver:
         async with self._create_incoming(upload, is_overrun=is_overrun) as incoming:
             if not self._list_peers(upload):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
-            write = incoming.receive(chunks) if is_overrun else self._replicas.store_replica(incoming, upload, chunks)
+            if is_overrun:
+                write = self._replicas.receive_replica(incoming, chunks)
+            else:
+                write = self._replicas.store_replica(incoming, upload, chunks)
             await gather_all(write, self._forward_segment(incoming, upload))
             if is_overrun:  # Only now, because no prune would remove a single, unlisted copy above the cap.
                 await self._replicas.publish_replica(incoming, upload)

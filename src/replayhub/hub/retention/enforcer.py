@@ -172,8 +172,8 @@ class Retention:
             live = self._catalog.look_up(proposal.ids).adds
             for adds in filter(None, map(live.get, proposal.ids)):
                 if excess_bytes > 0:
-                    victims.append(next(iter(adds.values())))
-                    excess_bytes -= victims[-1].size
+                    victims.append(max(adds.values(), key=lambda add: add.stored_size))
+                    excess_bytes -= victims[-1].stored_size
             return victims
 
     async def _get_learned_positions(self) -> BitMap64:
@@ -198,7 +198,8 @@ class Retention:
         return [key for key, adds in live.items() if not (is_known and any(position in learned for position in adds))]
 
     def _report_prune(self, victims: list[Add], unlearned: list[Add]) -> None:
-        pruned_bytes, unlearned_bytes = sum(add.size for add in victims), sum(add.size for add in unlearned)
+        pruned_bytes = sum(add.stored_size for add in victims)
+        unlearned_bytes = sum(add.stored_size for add in unlearned)
         self._counters.pruned_count += len(victims)
         self._counters.pruned_bytes += pruned_bytes
         self._counters.unlearned_count += len(unlearned)

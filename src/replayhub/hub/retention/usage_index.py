@@ -14,14 +14,14 @@ from dataclasses import dataclass, field
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.dot_sets import DotSet
-from replayhub.catalog.records import MAX_SEQUENCE, Add
+from replayhub.catalog.records import MAX_SEQUENCE, Add, get_stored_size
 from replayhub.catalog.view import Totals
 
 BLOCK_POSITION_COUNT = 256
 
 AgedSegment = tuple[float, int, int]  # Time, position and size.
 
-_ENTRY = struct.Struct("QQd")  # `TaskUsage.number`, `Add.size` and `Add.time`. All zero for an absent position.
+_ENTRY = struct.Struct("QQd")  # `TaskUsage.number`, the stored size and `Add.time`. All zero for an absent position.
 _EMPTY_BLOCK = bytes(BLOCK_POSITION_COUNT * _ENTRY.size)
 
 
@@ -51,6 +51,7 @@ class UsageIndex:
         self._task_numbers = itertools.count(1)
         self._blocks: dict[int, bytearray] = {}
         self._read_positions = BitMap64()
+        self._raised_sizes: dict[int, int] = {}  # For the rare add whose segment has another with a larger stored file.
         self._lock = asyncio.Lock()
         catalog.rewrite_listeners.append(self._invalidate_positions)
 
@@ -64,6 +65,7 @@ class UsageIndex:
             while unread := self._catalog.add_positions - self._read_positions:
                 positions = list(itertools.islice(unread, BLOCK_POSITION_COUNT))
                 adds = self._catalog.read_listed_adds(positions)
+                self._raise_sizes(self._catalog.list_duplicated_segments(positions))
                 for position in positions:
                     self._remove_entry(position)
                 for position, add in adds.items():
@@ -73,6 +75,15 @@ class UsageIndex:
                 if len(positions) < len(unread):
                     await asyncio.sleep(0)
             yield Totals(self._segment_count, sum(site.byte_count for site in self.sites.values()))
+
+    def _raise_sizes(self, segments: list[dict[int, Add]]) -> None:
+        """Count the size that every other hub counts, whichever of a segment's adds this one lists."""
+        for adds in segments:
+            stored_size = get_stored_size(adds.values())
+            for position, add in adds.items():
+                if self._raised_sizes.get(position, add.stored_size) < stored_size:
+                    self._raised_sizes[position] = stored_size
+                    self._invalidate_positions([position])
 
     async def select_members(self, dot_set: DotSet) -> BitMap64:
         """Return the positions in `dot_set`. An entry of `by_task` counts only for the segments that match its key."""
@@ -124,10 +135,11 @@ class UsageIndex:
             task = TaskUsage(next(self._task_numbers), add.site, add.task)
             site.tasks[add.task] = self._tasks[task.number] = task
         task.positions.add(position)
-        task.byte_count += add.size
-        site.byte_count += add.size
+        size = self._raised_sizes.get(position, add.stored_size)
+        task.byte_count += size
+        site.byte_count += size
         self._segment_count += 1
-        self._write_entry(position, task.number, add.size, add.time)
+        self._write_entry(position, task.number, size, add.time)
 
     def _remove_entry(self, position: int) -> None:
         task_number, size, _ = self._read_entry(position)

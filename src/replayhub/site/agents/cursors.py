@@ -19,7 +19,6 @@ CREATE TABLE IF NOT EXISTS cursors (
     details BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB NOT NULL, fenced BLOB NOT NULL);
 """
-CURSORS_FORMAT_VERSION = 3  # Version 2 has only the first four fields of `_Details`.
 WILDCARD_PREFIX = "*"  # Of an element of `fenced_session_ids` that is no session ID. A valid name cannot contain it.
 KNOWN_NAMES_KEY = "known_agent_names"
 REPORTED_CREATION_IDS_KEY = "reported_creation_ids"
@@ -135,7 +134,6 @@ def _decode_fenced_ids(data: bytes) -> tuple[str, ...]:
 
 class CursorStore:
     def __init__(self, database: Database) -> None:
-        database.require_format_version(CURSORS_FORMAT_VERSION)
         database.create_tables(_SCHEMA)
         database.protect_table("cursors")
         database.protect_table("removed_agents")

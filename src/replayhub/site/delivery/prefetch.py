@@ -109,7 +109,7 @@ class Prefetcher:
         if (segment_id := job.add.id) in self._active_demands:
             return
         self._active_demands[segment_id] = job
-        is_slow = self._node.throughput.estimate_seconds(job.add.size) > SLOW_TRANSFER_SECONDS
+        is_slow = self._node.throughput.estimate_seconds(job.add.stored_size) > SLOW_TRANSFER_SECONDS
         max_start_time = get_time() + SLOW_TRANSFER_SECONDS
         try:
             await self._download(job, lambda: is_slow and has_slow_upload(max_start_time))

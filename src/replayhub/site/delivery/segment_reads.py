@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator
 
 from replayhub.errors import StorageFullError
 from replayhub.node.base import Node
-from replayhub.node.pass_through import open_file_or_pass_through
+from replayhub.node.segment_sources import open_segment_source
 from replayhub.store.volume import DiskError
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.service import SegmentSource
@@ -27,11 +27,11 @@ class SegmentReads:
             with node.cache.pin(segment_id):
                 if segment_id in node.fetcher.get_progress() and not self._has_file(segment_id):
                     # This holds no slot: a client repeats its request while it waits, and an abandoned one still runs.
-                    with contextlib.suppress(StorageFullError, DiskError):  # `open_file_or_pass_through` then relays.
+                    with contextlib.suppress(StorageFullError, DiskError):  # `open_segment_source` then streams it.
                         await node.fetcher.fetch_segment(segment_id)
                 pool = self._read_pool if self._has_file(segment_id) else self._fetch_pool
                 await stack.enter_async_context(pool.admit(client))
-                source = await stack.enter_async_context(open_file_or_pass_through(node, segment_id, may_fetch=True))
+                source = await stack.enter_async_context(open_segment_source(node, client, segment_id, may_fetch=True))
             yield source
 
     def _has_file(self, segment_id: str) -> bool:

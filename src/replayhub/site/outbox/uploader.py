@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
+
+import msgspec
 
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableError
@@ -17,6 +19,7 @@ from replayhub.site.outbox.queue import Outbox, OutboxEntry
 from replayhub.site.outbox.retry_schedule import RetrySchedule, compute_backoff
 from replayhub.site.outbox.upload_policy import Egress
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader
+from replayhub.store.compression import open_stored_file
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.agent import PublicationStatus
@@ -193,17 +196,24 @@ class Uploader:
         with contextlib.closing(file):
             yield create_chunk_reader(file, files.run_blocking, UPLOAD_CHUNK_BYTES)
 
-    async def send_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
-        await upload_hedged(upload, read_chunks, self._list_hubs, self._throughput)
+    async def send_segment(
+        self, upload: Upload, read_chunks: ChunkReader, before_attempt: Callable[[], None] = lambda: None
+    ) -> None:
+        """Compress a segment once, for all attempts, and upload its stored file."""
+
+        def start_attempt(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
+            before_attempt()
+            return read_stored_file(start, stop)
+
+        files = self._node.durable_files
+        async with open_stored_file(files, upload.id, upload.size, read_chunks) as (size, read_stored_file):
+            stored_upload = msgspec.structs.replace(upload, size=size)
+            await upload_hedged(stored_upload, start_attempt, self._list_hubs, self._throughput)
 
     async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
-        def start_transmission(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
-            self._egress.record_transmission(upload.id)
-            return read_chunks(start, stop)
-
         await self._egress.check_upload(upload, read_chunks)
         self._start_times[upload.id] = get_time()
         try:
-            await self.send_segment(upload, start_transmission)
+            await self.send_segment(upload, read_chunks, lambda: self._egress.record_transmission(upload.id))
         finally:
             del self._start_times[upload.id]

@@ -17,6 +17,7 @@ R = TypeVar("R")
 API_PREFIX = "/v1/"
 SEGMENTS_PATH = "/v1/segments/"
 REPLICAS_PATH = "/v1/replicas/"
+STORED_FORM_QUERY = "form=stored"
 MSGPACK_TYPE = "application/msgpack"
 JSON_TYPE = "application/json"
 
@@ -81,7 +82,7 @@ class Upload(msgspec.Struct, frozen=True):
     """Describes the body of `PUT /v1/segments/{id}` or, with `is_replica`, of `PUT /v1/replicas/{id}`."""
 
     id: SegmentId
-    size: Count
+    size: Count  # Of the body. For a hub, that is a stored file, which may be compressed.
     agent: Name = UNKNOWN_NAME
     site: Name = UNKNOWN_NAME  # Believed only from a hub. A site is identified by its token.
     is_replica: bool = False

@@ -56,7 +56,8 @@ class NodeStatus(msgspec.Struct, kw_only=True, tag_field="role"):
     state: NodeState
     waiting_for: Names  # The hubs that a starting or recovering node has yet to sync with.
     segment_count: int
-    segment_bytes: int
+    segment_bytes: int  # Decoded.
+    stored_bytes: int = 0  # One copy of each segment, as hubs store it. The caps limit this.
     damaged_row_count: int
     cache_bytes: int
     free_bytes: int
@@ -146,7 +147,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
 
     def estimate_seconds_until_full(self) -> float | None:
         """Assume that the hub keeps its share of the output. Return None if its disk will not fill."""
-        growth = self.output_bytes_per_second * min(1.0, self.replica_bytes / max(1, self.segment_bytes))
+        growth = self.output_bytes_per_second * min(1.0, self.replica_bytes / max(1, self.stored_bytes))
         is_capped = self.storage_cap is not None and self.storage_cap - self.replica_bytes < self.free_bytes
         return self.free_bytes / growth if growth and not is_capped else None
 

@@ -1,6 +1,6 @@
 """Times uploads and downloads over a rate-limited link with zstd off, as shipped, and forced for every link.
 
-unshare --map-root-user --net python -m experiments.compression --megabits 100
+unshare --map-root-user --net python -m experiments.wire_compression --megabits 100
 """
 
 import math
@@ -27,7 +27,6 @@ from replayhub.segment.encoding import encode_segment
 from replayhub.transport import compression
 from replayhub.transport.client import HttpsChannel, create_client
 from replayhub.transport.messages.base import SEGMENTS_PATH, Upload
-from replayhub.transport.release import RELEASE_PREFIX
 from replayhub.units import parse_size
 
 BYTES_PER_EPISODE = 6250
@@ -68,7 +67,7 @@ async def transfer_object(channel: HttpsChannel, segment_id: str, data: bytes) -
 
 def measure_transfers(client: HttpClient, create_data: Callable[[], tuple[str, bytes]], threshold: float) -> Figures:
     async def measure_after_warmup() -> Figures:
-        url = client.base_url.removesuffix(RELEASE_PREFIX + SEGMENTS_PATH)
+        url = client.base_url.removesuffix(SEGMENTS_PATH)
         channel = HttpsChannel(create_client(client.ca_certificate), url, lambda: client.tokens[0])
         await transfer_object(channel, *create_object(compression.MIN_MEASURED_BYTES))  # Measures the link.
         segment = create_data()

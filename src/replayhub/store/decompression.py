@@ -1,0 +1,70 @@
+"""Decodes a compressed stored file as a stream. Memory use is bounded by the window, whatever the file declares."""
+
+import contextlib
+import functools
+from collections.abc import AsyncGenerator, AsyncIterator
+
+import zstandard
+
+from replayhub.concurrency import BlockingRunner
+from replayhub.errors import InvalidSegmentError
+from replayhub.segment.header import SegmentHeader
+from replayhub.segment.verifier import SegmentVerifier
+from replayhub.store.blocks import BLOCK_BYTES
+from replayhub.store.volume import Chunk
+from replayhub.store.zstd_contexts import DECOMPRESSORS
+
+
+class _ChunkSource:
+    """A non-blocking file from which zstandard reads. Only its reader interface bounds the output of a call."""
+
+    def __init__(self) -> None:
+        self.next_chunk: Chunk | None = None  # An empty chunk ends the file.
+
+    def read(self, _size: int) -> Chunk:
+        if (chunk := self.next_chunk) is None:
+            raise BlockingIOError  # `read1` reads only while it has no output, so it can be repeated.
+        self.next_chunk = None
+        return chunk
+
+
+async def decompress_chunks(
+    chunks: AsyncIterator[Chunk], segment_size: int, run_blocking: BlockingRunner
+) -> AsyncGenerator[Chunk, None]:
+    """Yield the decoded bytes of a whole compressed file, or raise InvalidSegmentError. The caller verifies them."""
+    source, decoded_bytes = _ChunkSource(), 0
+    with DECOMPRESSORS.acquire_context() as decompressor:
+        reader = decompressor.stream_reader(source, read_across_frames=True)  # type: ignore[arg-type]
+        while True:
+            try:
+                decoded = await run_blocking(functools.partial(reader.read1, BLOCK_BYTES))
+            except BlockingIOError:
+                source.next_chunk = await _read_nonempty_chunk(chunks)
+                continue
+            except zstandard.ZstdError as error:
+                raise InvalidSegmentError(f"The compressed file cannot be decoded: {error}.") from error
+            decoded_bytes += len(decoded)
+            if decoded_bytes > segment_size or (not decoded and decoded_bytes < segment_size):
+                raise InvalidSegmentError(f"The compressed file does not decode to its declared {segment_size} bytes.")
+            if not decoded:
+                return
+            yield decoded
+
+
+async def _read_nonempty_chunk(chunks: AsyncIterator[Chunk]) -> Chunk:
+    async for chunk in chunks:
+        if chunk:
+            return chunk
+    return b""
+
+
+async def verify_decompressed(
+    segment_id: str, header: SegmentHeader, chunks: AsyncIterator[Chunk], run_blocking: BlockingRunner
+) -> None:
+    """Raise InvalidSegmentError unless a compressed file decodes to `segment_id`, with its preamble's `header`."""
+    verifier = SegmentVerifier(segment_id, header.size)
+    async with contextlib.aclosing(decompress_chunks(chunks, header.size, run_blocking)) as decoded_chunks:
+        async for chunk in decoded_chunks:
+            await run_blocking(functools.partial(verifier.update, chunk))
+    if verifier.finish() != header:  # The schemas have checked only the preamble's copy.
+        raise InvalidSegmentError(f"The header in the preamble of {segment_id} differs from that of the segment.")

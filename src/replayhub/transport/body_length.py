@@ -1,0 +1,20 @@
+"""The length of a segment's body. A proxy that inspects a body may forward it in chunks, without `Content-Length`."""
+
+import re
+from collections.abc import Callable
+
+LENGTH_HEADER = "replayhub-length"
+
+
+def create_length_headers(length: int) -> list[tuple[str, str]]:
+    return [("content-length", str(length)), (LENGTH_HEADER, str(length))]
+
+
+def parse_body_length(get_header: Callable[[str], str | None]) -> int:
+    """Raise ValueError if the headers are unusable."""
+    if (encoding := get_header("content-encoding") or "identity").lower() != "identity":
+        raise ValueError(f"Content-Encoding must be identity, not {encoding!r:.50}")
+    length = get_header("content-length") or get_header(LENGTH_HEADER) or ""
+    if not re.fullmatch(r"[0-9]{1,20}", length):
+        raise ValueError("it needs a Content-Length header with a number of bytes")
+    return int(length)
