@@ -8,7 +8,7 @@ from replayhub.hub.replicas.index import LOST, UNAVAILABLE, Replica, ReplicaStat
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.replication.rebalancing import MoveQueue
 from replayhub.node.base import Node
-from replayhub.node.links import call_each
+from replayhub.node.links import HubLink, call_each
 from replayhub.node.placement import COPY_COUNT
 from replayhub.transport.messages.admin import CheckPage, CountCopies, VerifyCopies
 from replayhub.transport.messages.base import Empty
@@ -97,7 +97,7 @@ class Surveyor:
         if should_open_files:
             await self._replicas.verify_unopenable(self._index.get_replicas(segment_ids))
         request = SurveyReplicas(segment_ids, should_recheck, should_open_files)
-        responses = await call_each(self._node.links.list_reachable(), request, SURVEY_TIMEOUT_SECONDS)
+        responses = await _fetch_holdings(self._node.links.list_reachable(), request, SURVEY_TIMEOUT_SECONDS)
         for name in filter(self._is_failing_requests, responses):
             responses[name].failed_ids = segment_ids
         responses[self._node.name] = self._describe_holdings(segment_ids)
@@ -144,7 +144,7 @@ class Surveyor:
     ) -> dict[str, set[str]]:
         """Return, for each ID, those of `hub_names` that vouch for it now."""
         sessions = {link: link.session for link in self._node.links if link.name in hub_names}
-        responses = await call_each(sessions, VouchForReplicas(segment_ids, nonce), VOUCH_TIMEOUT_SECONDS)
+        responses = await _fetch_holdings(sessions, VouchForReplicas(segment_ids, nonce), VOUCH_TIMEOUT_SECONDS)
         # R12: the vouch of a hub that has restarted since it was asked may describe a disk that it no longer has.
         current = [responses.get(link.name) for link, session in sessions.items() if link.session == session]
         vouches = [holdings for holdings in current if holdings and holdings.nonce == nonce]
@@ -162,7 +162,7 @@ class Surveyor:
         for _ in range(2):  # One round can miss a copy that is moving.
             if segment_ids := [segment_id for segment_id, is_intact in results.items() if not is_intact]:
                 request = VouchForReplicas(segment_ids, 0, should_hash_retiring=True)
-                responses = await call_each(self._node.links.list_reachable(), request, VOUCH_TIMEOUT_SECONDS)
+                responses = await _fetch_holdings(self._node.links.list_reachable(), request, VOUCH_TIMEOUT_SECONDS)
                 for answer in [*responses.values(), await self._hash_holdings(request)]:
                     if answer.hub.is_ready:
                         results.update(dict.fromkeys(results.keys() & (answer.held_ids + answer.retiring_ids), True))
@@ -246,6 +246,18 @@ class Surveyor:
 def _is_failing(missing: Replica) -> bool:
     """Return whether this hub has repeatedly failed to obtain a replica, although there was a source."""
     return missing.attempt_count >= FAILED_ATTEMPT_COUNT and missing.partner not in (UNAVAILABLE, LOST)
+
+
+async def _fetch_holdings(
+    links: Iterable[HubLink], request: SurveyReplicas | VouchForReplicas, timeout_seconds: float
+) -> dict[str, Holdings]:
+    """An answer that names another hub, or a segment that is not in `request`, counts as no answer."""
+    requested_ids = set(request.ids)
+    return {
+        name: answer
+        for name, answer in (await call_each(links, request, timeout_seconds)).items()
+        if answer.hub.name == name and requested_ids.issuperset(answer.list_ids())
+    }
 
 
 def _group_by_segment(

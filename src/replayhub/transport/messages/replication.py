@@ -36,6 +36,9 @@ class Holdings(msgspec.Struct):
     is_congested: bool = False  # The hub is near its cap, and takes no segment that has two copies.
     offloading_ids: list[str] = []  # Replicas that should move to another hub, because this one is at its cap.
 
+    def list_ids(self) -> list[str]:
+        return self.held_ids + self.retiring_ids + self.cached_ids + self.failed_ids + self.offloading_ids
+
 
 class SurveyReplicas(Request[Holdings]):
     """Asks which of `ids` the hub holds as unmarked replicas. The answer guides repair, and never allows a deletion."""
@@ -170,7 +173,7 @@ class StoreSiteReport(Request[DiskVersion | None]):
 
 
 class ReportCopy(msgspec.Struct):
-    time: float  # When a hub received it from the site.
+    time: Timestamp  # When a hub received it from the site.
     data: bytes  # As the hub stores it.
 
 
