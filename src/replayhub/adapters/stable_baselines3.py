@@ -5,39 +5,30 @@ Those buffers are rings of the shape (step, environment, ...). Segments have the
 A segment has the actions that the environment executed. The library stores those of a `Box` space scaled to [-1, 1].
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping
+import copy
+from collections.abc import Callable, Iterator, Mapping
 from functools import partial, wraps
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
-from blake3 import blake3
+import torch
 from gymnasium import spaces
 from numpy.typing import NDArray
 from stable_baselines3 import HerReplayBuffer
 from stable_baselines3.common.buffers import DictReplayBuffer, ReplayBuffer
 
+from replayhub.adapters.ring_compaction import prepare_compaction
+from replayhub.adapters.step_records import StepRecords, has_records
 from replayhub.client.agent import Agent
 from replayhub.client.arguments import validate_count
-from replayhub.client.array_origins import RowMasks, find_source_id, track_publications
+from replayhub.client.array_origins import find_source_id, track_publications
 from replayhub.client.interrupts import run_uninterrupted
 from replayhub.client.segments import Segment
 from replayhub.errors import InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
 from replayhub.segment.header import NAME_SEPARATOR
 
-# By index, the segment ID (None if unknown) and the digest of each imported step. `add` removes the
-# steps that it overwrites. A step with another digest was overwritten without `_track_additions`.
-ORIGIN_ATTRIBUTE = "replayhub_step_origins"
-# Likewise for each exported step. It has one `_Export` for each export.
-EXPORT_ATTRIBUTE = "replayhub_step_exports"
-# In a buffer that an earlier release saved: by index, copies of the last steps of its last import.
-LEGACY_IMPORT_ATTRIBUTE = "replayhub_imported_steps"
-DIGEST_BYTES = 8
 SCALAR_SPACE = spaces.Box(-np.inf, np.inf, ())
-
-T = TypeVar("T")
-_StepRecords = dict[int, tuple[T, bytes]]
-_Export = tuple[RowMasks, slice]  # The publications of the exported arrays, and the rows of one step in those.
 
 
 def _track_additions(add: Callable[..., None]) -> Callable[..., None]:
@@ -47,57 +38,90 @@ def _track_additions(add: Callable[..., None]) -> Callable[..., None]:
     def add_own_step(buffer: ReplayBuffer, /, *arguments: Any, **options: Any) -> None:
         step = buffer.pos
         add(buffer, *arguments, **options)
-        getattr(buffer, ORIGIN_ATTRIBUTE, {}).pop(step, None)
-        getattr(buffer, EXPORT_ATTRIBUTE, {}).pop(step, None)
+        if has_records(buffer):
+            StepRecords(buffer).clear_steps(step)
 
     return add_own_step
 
 
-ReplayBuffer.add = _track_additions(ReplayBuffer.add)
-DictReplayBuffer.add = _track_additions(DictReplayBuffer.add)
+def _skip_padding(sample: Callable[..., Any]) -> Callable[..., Any]:
+    """The library's `sample` draws from all environments of a step, but an import may fill only the first ones."""
+
+    @wraps(sample)
+    def sample_rows(buffer: ReplayBuffer, batch_size: int, env: Any = None) -> Any:
+        if buffer.n_envs == 1 or not has_records(buffer) or not batch_size:
+            return sample(buffer, batch_size, env)
+        records, steps = StepRecords(buffer), np.random.randint(buffer.size(), size=batch_size)
+        padded = np.flatnonzero(records.padding_counts[steps])
+        if not len(padded):
+            return buffer._get_samples(steps, env=env)
+        records.clear_overwritten_steps(_list_storages(buffer), np.unique(steps[padded]))
+        # Rejection sampling: each step's probability is proportional to its number of rows.
+        while len(
+            padded := padded[np.random.rand(len(padded)) * buffer.n_envs < records.padding_counts[steps[padded]]]
+        ):
+            steps[padded] = np.random.randint(buffer.size(), size=len(padded))
+        padding_counts, narrowed_buffer, parts = records.padding_counts[steps], copy.copy(buffer), []
+        for padding_count in np.unique(padding_counts).tolist():
+            narrowed_buffer.n_envs = buffer.n_envs - padding_count
+            parts.append(narrowed_buffer._get_samples(steps[padding_counts == padding_count], env=env))
+        order = torch.from_numpy(np.random.permutation(batch_size))
+        return type(parts[0])(*(_join_tensors(field, order) for field in zip(*parts, strict=True)))
+
+    return sample_rows
+
+
+def _join_tensors(parts: tuple[Any, ...], order: Any) -> Any:
+    if isinstance(parts[0], dict):
+        return {key: _join_tensors(tuple(part[key] for part in parts), order) for key in parts[0]}
+    return None if parts[0] is None else torch.cat(parts)[order]
+
+
+for _buffer_type in (ReplayBuffer, DictReplayBuffer):
+    _buffer_type.add, _buffer_type.sample = _track_additions(_buffer_type.add), _skip_padding(_buffer_type.sample)
 
 
 def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: bool = False) -> dict[str, Any]:
     """Return a copy of the newest `row_count` transitions, for `Agent.publish`.
 
-    Unless `allow_imported` is set, raise InvalidRequestError if any of them was imported. An unfinished episode is
-    marked as truncated.
+    Unless `allow_imported` is set, raise InvalidRequestError if any of them was imported. The padding of an import
+    counts towards `row_count`, and is omitted. An unfinished episode is marked as truncated.
     """
     _check_supported(buffer)
     row_count = validate_count(row_count, "row_count", 1, buffer.size() * buffer.n_envs)
     if row_count % buffer.n_envs:
         raise InvalidRequestError(f"row_count must be a multiple of n_envs={buffer.n_envs}, not {row_count}.")
     steps = np.arange(buffer.pos - row_count // buffer.n_envs, buffer.pos) % buffer.buffer_size
-    if not allow_imported and _find_origins(buffer, steps.tolist()):
+    records, storages = StepRecords(buffer), _list_storages(buffer)
+    records.clear_overwritten_steps(storages, steps)
+    if not allow_imported and records.is_imported[steps].any():
         raise InvalidRequestError(
             f"The newest {row_count} rows include imported ones, which would be published as this agent's own. "
             "Export before importing, and at most the rows collected since the last import."
         )
+    environments, indices = np.nonzero(
+        np.arange(buffer.n_envs)[:, None] + records.padding_counts[steps] < buffer.n_envs
+    )
+    rows = steps[indices], environments
     columns = {
-        name: storage[steps].swapaxes(0, 1).reshape(row_count, *space.shape)
-        for name, storage, space in _list_columns(buffer)
+        name: storage.reshape(*storage.shape[:2], *space.shape)[rows] for name, storage, space in _list_columns(buffer)
     }
     if isinstance(space := buffer.action_space, spaces.Box):  # The arithmetic of the policy's `unscale_action`.
         actions = space.low + 0.5 * (columns["action"] + 1.0) * (space.high - space.low)
         columns["action"] = actions.astype(buffer.actions.dtype)
-    is_done = buffer.dones[steps].T.astype(bool)
-    terminated = is_done & (buffer.timeouts[steps].T == 0)
-    is_done[:, -1] = True
-    columns |= {"terminated": terminated.ravel(), "truncated": (is_done & ~terminated).ravel()}
+    is_done = buffer.dones[rows].astype(bool)
+    terminated = is_done & (buffer.timeouts[rows] == 0)
+    columns |= {"terminated": terminated, "truncated": (is_done | (indices == len(steps) - 1)) & ~terminated}
     columns = {name: np.require(column, requirements=["C", "O"]) for name, column in columns.items()}
-    row_masks, earlier_exports = track_publications(columns.values()), _find_exports(buffer, steps.tolist())
-    exports, storages = _get_exports(buffer), _list_storages(buffer)
-    for index, step in enumerate(steps.tolist()):
-        step_exports, digest = earlier_exports.get(step) or ((), _hash_step(storages, step))
-        exports[step] = (*step_exports, (row_masks, slice(index, None, len(steps)))), digest
+    records.record_export(storages, steps, rows[0], track_publications(columns.values()))
     return nest_columns(columns.items())
 
 
 def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]) -> None:
     """Append the rows of `arrays`. If they do not fit the buffer's spaces, raise InvalidSegmentError without effect.
 
-    Pass a `Segment` or its `arrays`, so that `remove_pruned` can find its rows. The first rows are repeated up to a
-    multiple of `n_envs`. A full buffer overwrites its oldest rows.
+    Pass a `Segment` or its `arrays`, so that `remove_pruned` can find its rows. The last step is padded to `n_envs`
+    rows, and `buffer.sample` skips the padding. A full buffer overwrites its oldest rows.
     """
     _check_supported(buffer)
     segment_id, source = (arrays.id, arrays.arrays) if isinstance(arrays, Segment) else (None, arrays)
@@ -107,106 +131,69 @@ def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]
     except InvalidSegmentError as error:
         raise InvalidSegmentError(f"Cannot import {arrays if segment_id else 'the arrays'}. {error}") from None
     segment_id = segment_id or find_source_id(source_columns[name] for name in columns)
-    row_count = len(columns["reward"])
-    step_count = -(-row_count // buffer.n_envs)
-    rows = (np.arange(step_count * buffer.n_envs) % row_count).reshape(buffer.n_envs, -1).T[-buffer.buffer_size :]
+    first_row = max(0, len(columns["reward"]) - buffer.buffer_size * buffer.n_envs)
+    rows, is_last, padding_counts = _arrange_rows(len(columns["reward"]) - first_row, buffer.n_envs)
+    rows += first_row
     steps = np.arange(buffer.pos, buffer.pos + len(rows)) % buffer.buffer_size
     terminated = columns["terminated"][rows]
-    is_done = terminated | columns["truncated"][rows] | (rows == row_count - 1)
-    is_done[-1] = True
+    is_done = terminated | columns["truncated"][rows] | is_last
     values = [columns[name][rows].reshape(len(rows), *storage.shape[1:]) for name, storage, _ in _list_columns(buffer)]
-    origins = {step: (segment_id, _hash_step(values, index)) for index, step in enumerate(steps.tolist())}
-    exports = _get_exports(buffer)
+    record_calls = StepRecords(buffer).prepare_import(segment_id, steps, values, padding_counts)
     if buffer.size():
-        _truncate_episodes(buffer, [buffer.pos - 1])
+        _truncate_episodes(buffer, np.array([buffer.pos - 1]))
+    storages = [*_list_storages(buffer), buffer.dones, buffer.timeouts]
+    writes = zip(storages, [*values, is_done, is_done & ~terminated], strict=True)
     run_uninterrupted(
-        *_prepare_writes(buffer, steps, [*values, is_done, is_done & ~terminated]),
-        partial(_get_origins(buffer).update, origins),
-        *(partial(exports.pop, step) for step in origins if step in exports),
+        *(partial(storage.__setitem__, steps, value) for storage, value in writes),
+        *record_calls,
         partial(setattr, buffer, "full", buffer.full or buffer.pos + len(rows) >= buffer.buffer_size),
         partial(setattr, buffer, "pos", (buffer.pos + len(rows)) % buffer.buffer_size),
     )
 
 
+def _arrange_rows(row_count: int, environment_count: int) -> tuple[NDArray[Any], NDArray[Any], NDArray[Any]]:
+    """Give each environment consecutive rows.
+
+    Return the row at each (step, environment), whether it is that environment's last, and each step's padding count.
+    Padding repeats a row, so that a process without this adapter still samples valid transitions.
+    """
+    lengths = (row_count + np.arange(environment_count)[::-1]) // environment_count
+    steps = np.arange(lengths[0])[:, None]
+    rows = (lengths.cumsum() - lengths + steps) % row_count
+    return rows, steps >= lengths - 1, (steps >= lengths).sum(axis=1)
+
+
 def remove_pruned(buffer: ReplayBuffer, agent: Agent) -> None:
     """Remove the rows of each imported or exported segment that is pruned, or that `agent` has rejected."""
     _check_supported(buffer)
-    segment_ids = {segment_id for segment_id, _ in _get_origins(buffer).values() if segment_id}
-    segment_ids.update(key for items, _ in _get_exports(buffer).values() for masks, _ in items for key in masks)
-    if not (excluded_ids := agent.create_reader().find_excluded(segment_ids, may_be_incomplete=True)):
+    records = StepRecords(buffer)
+    if not (excluded_ids := agent.create_reader().find_excluded(records.list_segment_ids(), may_be_incomplete=True)):
         return
-    steps = (np.arange(buffer.pos - buffer.size(), buffer.pos) % buffer.buffer_size).tolist()  # Oldest first.
-    origins, exports = _find_origins(buffer, steps), _find_exports(buffer, steps)
+    storages, size = _list_storages(buffer), buffer.size()
+    steps = records.find_steps(excluded_ids)
+    records.clear_overwritten_steps(storages, steps)
     # Each of these was imported from an excluded segment or published in one, and nothing has overwritten it since.
-    removed_steps = {step for step, (segment_id, _) in origins.items() if segment_id in excluded_ids}
-    removed_steps |= {
-        step
-        for step, (items, _) in exports.items()
-        if any(masks[key][rows].any() for masks, rows in items for key in excluded_ids.intersection(masks))
-    }
-    kept_steps = [step for step in steps if step not in removed_steps]
-    kept_origins = {index: origins[step] for index, step in enumerate(kept_steps) if step in origins}
-    kept_exports = {index: exports[step] for index, step in enumerate(kept_steps) if step in exports}
-    _truncate_episodes(buffer, [step - 1 for step in removed_steps if step != steps[0]])
-    values = [storage[kept_steps] for storage in (*_list_storages(buffer), buffer.dones, buffer.timeouts)]
-    run_uninterrupted(
-        *_prepare_writes(buffer, slice(len(kept_steps)), values),
-        *_prepare_writes(
-            buffer, slice(len(kept_steps), len(steps)), [0] * len(values)
-        ),  # A saved buffer has these too.
-        partial(setattr, buffer, ORIGIN_ATTRIBUTE, kept_origins),
-        partial(setattr, buffer, EXPORT_ATTRIBUTE, kept_exports),
-        partial(setattr, buffer, "full", len(kept_steps) == buffer.buffer_size),
-        partial(setattr, buffer, "pos", len(kept_steps) % buffer.buffer_size),
-    )
+    steps = steps[(records.serials[steps] != 0) & (steps < size)]
+    if len(steps):
+        _truncate_episodes(buffer, steps[steps != buffer.pos % size] - 1)  # The oldest step has no predecessor.
+        is_kept = np.ones(size, bool)
+        is_kept[steps] = False
+        kept_steps = np.flatnonzero(is_kept)
+        arrays = [*storages, buffer.dones, buffer.timeouts, *records.list_arrays()]
+        run_uninterrupted(
+            *(call for array in arrays for call in prepare_compaction(array, kept_steps, buffer.pos, size)),
+            partial(setattr, buffer, "full", False),
+            partial(setattr, buffer, "pos", len(kept_steps)),
+        )
+    records.forget_segments(excluded_ids)
 
 
-def _prepare_writes(buffer: ReplayBuffer, steps: NDArray[Any] | slice, values: list[Any]) -> list[partial[None]]:
-    """Return the calls that assign `values` to `steps`: one for each column, then `dones` and `timeouts`."""
-    storages = [*_list_storages(buffer), buffer.dones, buffer.timeouts]
-    return [partial(storage.__setitem__, steps, value) for storage, value in zip(storages, values, strict=True)]
-
-
-def _truncate_episodes(buffer: ReplayBuffer, steps: list[int]) -> None:
+def _truncate_episodes(buffer: ReplayBuffer, steps: NDArray[Any]) -> None:
     """Where the next row belongs to another episode, a timeout keeps n-step returns from crossing into it."""
-    indices = np.array(steps, int)
-    timeouts = np.where(buffer.dones[indices], buffer.timeouts[indices], 1)
+    timeouts = np.where(buffer.dones[steps], buffer.timeouts[steps], 1)
     run_uninterrupted(
-        partial(buffer.timeouts.__setitem__, indices, timeouts), partial(buffer.dones.__setitem__, indices, 1)
+        partial(buffer.timeouts.__setitem__, steps, timeouts), partial(buffer.dones.__setitem__, steps, 1)
     )
-
-
-def _get_origins(buffer: ReplayBuffer) -> dict[int, tuple[str | None, bytes]]:
-    origins: dict[int, tuple[str | None, bytes]] = vars(buffer).setdefault(ORIGIN_ATTRIBUTE, {})
-    for step, data in vars(buffer).pop(LEGACY_IMPORT_ATTRIBUTE, {}).items():
-        digest = blake3(data).digest(DIGEST_BYTES)
-        if step not in origins or origins[step][1] != digest:
-            origins[step] = None, digest
-    return origins
-
-
-def _find_origins(buffer: ReplayBuffer, steps: list[int]) -> dict[int, tuple[str | None, bytes]]:
-    """Return the origin of each of `steps` that holds imported rows."""
-    return _select_unchanged(buffer, _get_origins(buffer), steps)
-
-
-def _get_exports(buffer: ReplayBuffer) -> _StepRecords[tuple[_Export, ...]]:
-    exports: _StepRecords[tuple[_Export, ...]] = vars(buffer).setdefault(EXPORT_ATTRIBUTE, {})
-    return exports
-
-
-def _find_exports(buffer: ReplayBuffer, steps: list[int]) -> _StepRecords[tuple[_Export, ...]]:
-    return _select_unchanged(buffer, _get_exports(buffer), steps)
-
-
-def _select_unchanged(buffer: ReplayBuffer, records: _StepRecords[T], steps: list[int]) -> _StepRecords[T]:
-    """Return the `records` of those of `steps` that still have the recorded digest."""
-    storages = _list_storages(buffer)
-    return {step: records[step] for step in steps if step in records and records[step][1] == _hash_step(storages, step)}
-
-
-def _hash_step(columns: Iterable[NDArray[Any]], step: int) -> bytes:
-    return blake3(b"".join([column[step].tobytes() for column in columns])).digest(DIGEST_BYTES)
 
 
 def _check_supported(buffer: ReplayBuffer) -> None:
