@@ -7,7 +7,8 @@ import numpy as np
 from tests.docs.pages import ROOT, parse_page
 
 
-def test_documented_loop_continues_beyond_the_rejection_limit(world, monkeypatch):
+def test_documented_loop_continues_beyond_the_rejection_limit(world, monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
     monkeypatch.setattr("replayhub.site.agents.sessions.MAX_REJECTION_COUNT", 2)
     monkeypatch.setattr("replayhub.Agent", lambda name, kit: world.open_agent(name))
     world.add_segments(3)

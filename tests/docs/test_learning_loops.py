@@ -10,11 +10,14 @@ from tests.docs.pages import ROOT, parse_page
 
 
 @pytest.mark.parametrize(("page_name", "expected_values"), [("README.md", {1, 2}), ("docs/python-api.md", {0, 1, 2})])
-def test_the_first_example_keeps_its_history_across_restarts(start_network, page_name, expected_values):
+def test_the_first_example_keeps_its_history_across_restarts(
+    start_network, page_name, expected_values, tmp_path, monkeypatch
+):
     """The agent's own rows have the value 0. The README's example passes only pulled rows to its learner."""
     network, checkpoints = start_network(2, 1), []
     source = next(token.content for token in parse_page(ROOT / page_name) if token.info == "python")
     source = re.sub(r'kit="[^"]+"', f'kit="{network.get_agent_kit()}"', source).replace("while True", "for _ in [0]")
+    monkeypatch.chdir(tmp_path)
 
     def run_example(checkpoint):
         """Run one round, and return the values in the model's state or training batch."""

@@ -109,7 +109,7 @@ def test_a_buffer_that_is_restored_after_every_step_matches_one_that_is_not(max_
         np.testing.assert_equal(restored.sample_rows(50, index), original.sample_rows(50, index))
 
 
-@pytest.mark.parametrize("changes", [{"version": 3}, {"segments": None}, {"segments": [("id", "task", "site", b"")]}])
+@pytest.mark.parametrize("changes", [{"version": 4}, {"segments": None}, {"segments": [("id", "task", "site", b"")]}])
 def test_an_invalid_checkpoint_is_refused_without_effect(changes):
     buffer = ReplayBuffer(1000)
     buffer.add_arrays("valid", "task", "site", {"value": np.array([7])})

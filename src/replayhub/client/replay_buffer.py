@@ -1,42 +1,43 @@
 """A replay buffer with a byte budget, in which busy tasks and sites cannot displace the others."""
 
-import base64
+import contextlib
 import math
+import os
 import threading
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any, Literal, NamedTuple
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
-import safetensors.numpy
 from numpy.typing import NDArray
 
 from replayhub.client.agent import Agent
 from replayhub.client.arguments import DEFAULT_BALANCE, normalize_balance, normalize_segment_ids, validate_count
+from replayhub.client.buffer_state import decode_state, encode_state
 from replayhub.client.episodes import Padding, create_sequence_options
-from replayhub.client.row_queue import Entry, QueueSequences, RowQueue
+from replayhub.client.row_files import RowDirectory
+from replayhub.client.row_queue import (
+    Entry,
+    QueueSequences,
+    RowQueue,
+    RowType,
+    create_row_type,
+    pack_rows,
+    view_columns,
+)
 from replayhub.client.segments import Segment
-from replayhub.errors import InvalidCheckpointError, InvalidRequestError, InvalidSegmentError
+from replayhub.errors import InvalidRequestError, InvalidSegmentError
 from replayhub.segment.encoding import flatten_columns, nest_columns
 
 Array = NDArray[Any]
 Seed = int | np.random.Generator | None
 StratumKey = tuple[str, str]  # The values of the balanced fields, padded with empty strings.
 
-STATE_CHUNK_BYTES = 256 * 1024
-
 
 class ReplaySample(NamedTuple):
     tasks: Array  # The task of each row or sequence.
     arrays: dict[str, Any]  # Nested as they were added.
-
-
-class _State(msgspec.Struct):
-    version: Literal[1, 2]
-    # ID, task, site, and the retained rows as safetensors. Version 2 has chunks in base64, which msgspec decodes.
-    segments: list[tuple[str, str, str, bytes | list[bytes]]]
-    times: dict[str, float] = {}  # By ID.
 
 
 class _Entry:
@@ -65,18 +66,32 @@ class ReplayBuffer:
         max_bytes: The budget for array data.
         balance: By default, space and samples are split evenly among tasks, and within a task among sites.
             With `()` the buffer is a first-in, first-out queue with uniform sampling.
+        directory: Where `state_dict` writes each segment's rows once, instead of returning them.
     """
 
-    def __init__(self, max_bytes: int, balance: str | Iterable[str] = DEFAULT_BALANCE) -> None:
+    _directory: RowDirectory | None = None  # A pickle has all rows, and no directory.
+
+    def __init__(
+        self,
+        max_bytes: int,
+        balance: str | Iterable[str] = DEFAULT_BALANCE,
+        directory: str | os.PathLike[str] | None = None,
+    ) -> None:
         self.max_bytes = validate_count(max_bytes, "max_bytes", minimum=1)
         self.balance = normalize_balance(balance)
         self._strata: dict[StratumKey, RowQueue] = {}
-        self._row_type: np.dtype[Any] = np.dtype([])  # One field for each column. It can change only while empty.
+        self._row_type: RowType = np.dtype([])  # It can change only while the buffer is empty.
         self._lock = threading.RLock()
+        if directory is not None:
+            if not isinstance(directory, str | os.PathLike):
+                raise InvalidRequestError(f"directory must be a path, not {directory!r}.")
+            self._directory = RowDirectory(Path(directory).expanduser().absolute())
+            self._directory.create_manifest()
 
     def __getstate__(self) -> dict[str, Any]:
         with self._lock:  # `pickle` reads the result after the lock is released.
-            return vars(self) | {"_lock": None, "_strata": {key: queue.copy() for key, queue in self._strata.items()}}
+            strata = {key: queue.copy() for key, queue in self._strata.items()}
+            return vars(self) | {"_lock": None, "_directory": None, "_strata": strata}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _lock=threading.RLock())
@@ -131,32 +146,52 @@ class ReplayBuffer:
             if segment_id in self:
                 return
             try:
-                rows = self._pack_rows(columns := dict(flatten_columns(arrays)))
+                row_type = create_row_type(columns := dict(flatten_columns(arrays)))
+                self._adopt_row_type(row_type)
             except InvalidSegmentError as error:
                 raise InvalidSegmentError(f"Cannot add segment {segment_id} ({task=}, {site=}). {error}") from None
-            outer_key, inner_key, *_ = [*({"task": task, "site": site}[name] for name in self.balance), "", ""]
-            stratum = self._strata.setdefault((outer_key, inner_key), RowQueue())
+            first_row = max(0, len(next(iter(columns.values()))) - self.max_bytes // row_type.itemsize)
             if time is None:
-                time = max(stratum.get_latest_time(), min_time)
-            is_trimmed = len(rows) < len(next(iter(columns.values())))
-            try:
-                stratum.insert_entry(Entry(segment_id, task, site, rows, time, is_trimmed))
-                self._evict_excess_rows()
-            except BaseException:  # A signal handler can raise one between the insertion and the last eviction.
-                self._evict_excess_rows()
-                raise
+                time = max(self._get_stratum(task, site).get_latest_time(), min_time)
+            self._insert_entry(
+                Entry(segment_id, task, site, pack_rows(columns, row_type, first_row), time, first_row > 0)
+            )
+
+    def _adopt_row_type(self, row_type: RowType) -> None:
+        if row_type != self._row_type and len(self):
+            raise InvalidSegmentError(f"The segment has the columns {row_type}, but the buffer holds {self._row_type}.")
+        if not 0 < (row_bytes := row_type.itemsize) <= self.max_bytes:
+            raise InvalidSegmentError(f"A row has {row_bytes} bytes; it needs 1 to max_bytes={self.max_bytes}.")
+        self._row_type = row_type
+
+    def _get_stratum(self, task: str, site: str) -> RowQueue:
+        outer_key, inner_key, *_ = [*({"task": task, "site": site}[name] for name in self.balance), "", ""]
+        return self._strata.setdefault((outer_key, inner_key), RowQueue())
+
+    def _insert_entry(self, entry: Entry) -> None:
+        try:
+            self._get_stratum(entry.task, entry.site).insert_entry(entry)
+            self._evict_excess_rows()
+        except BaseException:  # A signal handler can raise one between the insertion and the last eviction.
+            self._evict_excess_rows()
+            raise
 
     def remove_segments(self, segment_ids: str | Iterable[str]) -> None:
+        """Also delete them from `directory`, so that earlier states load without them."""
         removed_ids = normalize_segment_ids(segment_ids)
         with self._lock:
             for stratum in self._strata.values():
                 stratum.remove_segments(removed_ids)
+            if self._directory and removed_ids:
+                self._directory.delete_segments(removed_ids)
 
     def remove_pruned(self, agent: Agent) -> None:
         """Remove what is pruned, or was rejected by `agent`. Call it after adding a round's segments."""
         if not hasattr(agent, "create_reader"):
             raise InvalidRequestError(f"agent must be an Agent, not {type(agent).__name__}.")
-        segment_ids = [entry.segment_id for entry in self._list_entries()]
+        segment_ids = {entry.segment_id for entry in self._list_entries()}
+        if self._directory:  # It also has evicted segments, for the previous state.
+            segment_ids |= self._directory.list_segment_ids()
         self.remove_segments(agent.create_reader().find_excluded(segment_ids, may_be_incomplete=True))
 
     def sample_rows(self, count: int, seed: Seed = None) -> ReplaySample:
@@ -184,33 +219,20 @@ class ReplayBuffer:
             return self._draw_sample(strata, count, seed, options.length)
 
     def state_dict(self) -> dict[str, Any]:
-        """Return a copy of the contents, in built-in types."""
-        with self._lock:
-            segments = [
-                (entry.segment_id, entry.task, entry.site, self._encode_rows(entry.rows))
-                for entry in self._list_entries()
-            ]
-            times = {entry.segment_id: entry.time for entry in self._list_entries()}
-        return {"version": 2, "segments": segments, "times": times}
+        """Return the contents in built-in types: a copy, or else the names of durable files in `directory`.
 
-    def _encode_rows(self, rows: NDArray[np.uint8]) -> list[str]:
-        """Pickle protocol 2, as in `torch.save`, keeps copies of all `bytes`, and copies one `str` at a time."""
-        data = safetensors.numpy.save(dict(self._unpack_rows(rows)))
-        offsets = range(0, len(data), STATE_CHUNK_BYTES)
-        return [base64.b64encode(data[offset : offset + STATE_CHUNK_BYTES]).decode() for offset in offsets]
+        The directory keeps the files of this state and of the previous one, so save each state that you take.
+        """
+        with self._lock:
+            return encode_state(self._row_type, self._list_entries(), self._directory)
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
-        """Replace the contents. This buffer's `max_bytes` and `balance` apply."""
+        """Replace the contents. This buffer's `max_bytes`, `balance` and `directory` apply."""
         loaded = ReplayBuffer(self.max_bytes, self.balance)
-        try:
-            parsed_state = msgspec.convert(state, _State)
-            for segment_id, task, site, chunks in parsed_state.segments:
-                data = chunks if isinstance(chunks, bytes) else b"".join(chunks)
-                arrays = nest_columns(safetensors.numpy.load(data).items())
-                loaded._add_entry(segment_id, task, site, arrays, parsed_state.times.get(segment_id, 0.0))
-        except (msgspec.ValidationError, safetensors.SafetensorError) as error:
-            raise InvalidCheckpointError(f"state is not the result of ReplayBuffer.state_dict(): {error}.") from error
-        with self._lock:
+        with self._lock, contextlib.closing(decode_state(state, self._directory)) as entries:
+            for row_type, entry in entries:
+                loaded._adopt_row_type(row_type)
+                loaded._insert_entry(entry)
             vars(self).update(_strata=loaded._strata, _row_type=loaded._row_type)
 
     def _list_entries(self) -> list[Entry]:
@@ -239,32 +261,9 @@ class ReplayBuffer:
             for source_index, row_index in zip(source_indices.tolist(), row_indices.tolist(), strict=True)
         ]
         rows = np.concatenate([entry.rows[selector] for entry, selector in locations])
-        columns = self._unpack_rows(rows.reshape(count, length, -1) if length else rows)
+        views = view_columns(rows.reshape(count, length, -1) if length else rows, self._row_type)
+        columns = ((name, view.copy()) for name, view in views.items())
         return ReplaySample(np.array([entry.task for entry, _ in locations]), nest_columns(columns))
-
-    def _pack_rows(self, columns: Mapping[str, Array]) -> NDArray[np.uint8]:
-        """Validate `columns`, and return a copy of their last rows, as many as `max_bytes` allows."""
-        row_counts = {len(column) if column.ndim else 0 for column in columns.values()}
-        if len(row_counts) != 1 or 0 in row_counts:
-            raise InvalidSegmentError(f"The columns need one non-zero row count, but have {sorted(row_counts)}.")
-        fields = [(name, columns[name].dtype.newbyteorder("="), columns[name].shape[1:]) for name in sorted(columns)]
-        row_type = np.dtype(fields)
-        if row_type.hasobject:
-            raise InvalidSegmentError(f"The columns must not have the dtype object, but are {row_type}.")
-        if row_type != self._row_type and len(self):
-            raise InvalidSegmentError(f"The segment has the columns {row_type}, but the buffer holds {self._row_type}.")
-        if not 0 < (row_bytes := row_type.itemsize) <= self.max_bytes:
-            raise InvalidSegmentError(f"A row has {row_bytes} bytes; it needs 1 to max_bytes={self.max_bytes}.")
-        records: Array = np.empty(min(row_counts.pop(), self.max_bytes // row_bytes), row_type)
-        for name, column in columns.items():
-            records[name] = column[-len(records) :]
-        self._row_type = row_type
-        return records.view(np.uint8).reshape(-1, row_bytes)
-
-    def _unpack_rows(self, rows: NDArray[np.uint8]) -> Iterator[tuple[str, Array]]:
-        """Yield a contiguous copy of each column."""
-        records = rows.view(self._row_type)[..., 0]
-        return ((name, records[name].copy()) for name in self._row_type.names or ())
 
     def _evict_excess_rows(self) -> None:
         if self.byte_count <= self.max_bytes:

@@ -11,8 +11,35 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from replayhub.client.episodes import SequenceOptions, Sequences
+from replayhub.client.episodes import Columns, SequenceOptions, Sequences
 from replayhub.client.interrupts import run_uninterrupted
+from replayhub.errors import InvalidSegmentError
+
+RowType = np.dtype[Any]  # One field for each column.
+
+
+def create_row_type(columns: Columns) -> RowType:
+    """Raise InvalidSegmentError unless `columns` form rows."""
+    row_counts = {len(column) if column.ndim else 0 for column in columns.values()}
+    if len(row_counts) != 1 or 0 in row_counts:
+        raise InvalidSegmentError(f"The columns need one non-zero row count, but have {sorted(row_counts)}.")
+    fields = [(name, columns[name].dtype.newbyteorder("="), columns[name].shape[1:]) for name in sorted(columns)]
+    if (row_type := np.dtype(fields)).hasobject:
+        raise InvalidSegmentError(f"The columns must not have the dtype object, but are {row_type}.")
+    return row_type
+
+
+def pack_rows(columns: Columns, row_type: RowType, first_row: int = 0) -> NDArray[np.uint8]:
+    """Return a copy of `columns`, as `Entry.rows`."""
+    records = np.empty(len(next(iter(columns.values()))) - first_row, row_type)
+    for name, column in columns.items():
+        records[name] = column[first_row:]
+    return records.view(np.uint8).reshape(-1, row_type.itemsize)
+
+
+def view_columns(rows: NDArray[np.uint8], row_type: RowType) -> Columns:
+    records = rows.view(row_type)[..., 0]
+    return {name: records[name] for name in row_type.names or ()}
 
 
 @dataclass
@@ -25,13 +52,12 @@ class Entry:
     rows: NDArray[np.uint8]  # Of the shape (row count, bytes in a row).
     time: float = 0.0  # The order of eviction.
     is_trimmed: bool = False  # Whether earlier rows of the segment were evicted.
+    file_name: str = ""  # In a `RowDirectory`, once a state has these rows.
     _cached_sequences: Sequences | None = field(default=None, init=False)
 
-    def find_sequences(self, row_type: np.dtype[Any], options: SequenceOptions) -> Sequences:
+    def find_sequences(self, row_type: RowType, options: SequenceOptions) -> Sequences:
         if self._cached_sequences is None or self._cached_sequences.options != options:
-            records = self.rows.view(row_type)[:, 0]
-            columns = {name: records[name] for name in row_type.names or ()}
-            self._cached_sequences = Sequences(columns, options, is_trimmed=self.is_trimmed)
+            self._cached_sequences = Sequences(view_columns(self.rows, row_type), options, is_trimmed=self.is_trimmed)
         return self._cached_sequences
 
 
@@ -100,7 +126,7 @@ class RowQueue:
 class QueueSequences:
     """The sequences of all entries of a `RowQueue`."""
 
-    def __init__(self, queue: RowQueue, row_type: np.dtype[Any], options: SequenceOptions) -> None:
+    def __init__(self, queue: RowQueue, row_type: RowType, options: SequenceOptions) -> None:
         self._entries = queue.entries
         self._sequences = [entry.find_sequences(row_type, options) for entry in queue.entries]
         self._offsets = list(itertools.accumulate(map(len, self._sequences), initial=0))

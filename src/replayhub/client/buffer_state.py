@@ -1,0 +1,132 @@
+"""Converts the entries of a `ReplayBuffer` to the result of its `state_dict`, and back."""
+
+import logging
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+import numpy as np
+import pyzstd
+import safetensors.numpy
+from numpy.typing import NDArray
+
+from replayhub.client.row_files import DirectoryVersion, FileName, RowDirectory
+from replayhub.client.row_queue import Entry, RowType, create_row_type, pack_rows
+from replayhub.errors import InvalidCheckpointError, InvalidRequestError
+
+logger = logging.getLogger(__name__)
+
+STATE_CHUNK_BYTES = 256 * 1024
+COMPRESSION_OPTIONS: dict[int, int] = {
+    pyzstd.CParameter.compressionLevel: 1,
+    pyzstd.CParameter.enableLongDistanceMatching: 1,  # It finds `observation` again in `next_observation`.
+    pyzstd.CParameter.checksumFlag: 1,
+}
+
+
+class _Version(msgspec.Struct):
+    version: Literal[1, 2, 3]
+
+
+class _EarlierState(msgspec.Struct):
+    # ID, task, site, and the retained rows as safetensors. Version 2 has chunks in base64, which msgspec decodes.
+    segments: list[tuple[str, str, str, bytes | list[bytes]]]
+    times: dict[str, float] = {}  # By ID.
+
+
+class _SegmentState(msgspec.Struct, array_like=True):
+    id: str
+    task: str
+    site: str
+    time: float
+    is_trimmed: bool
+    row_count: Annotated[int, msgspec.Meta(ge=1)]  # A file may begin with rows that were evicted after its write.
+    rows: FileName | list[str]  # The list is one zstd frame, in chunks of base64.
+
+
+class _State(msgspec.Struct):
+    version: Literal[3]
+    columns: list[tuple[str, str, list[int]]]  # The name, dtype and shape of each field of a row.
+    segments: list[_SegmentState]
+    directory: DirectoryVersion | None
+
+
+def encode_state(row_type: RowType, entries: Sequence[Entry], directory: RowDirectory | None) -> dict[str, Any]:
+    columns = [(name, str(row_type[name].base), list(row_type[name].shape)) for name in row_type.names or ()]
+    if any(row_type[name].base.names for name, *_ in columns):
+        raise InvalidRequestError(f"A state cannot hold a column with a structured dtype, as in {row_type}.")
+    version = directory.write_entries(entries) if directory else None
+    segments = [
+        _SegmentState(
+            entry.segment_id,
+            entry.task,
+            entry.site,
+            entry.time,
+            entry.is_trimmed,
+            len(entry.rows),
+            entry.file_name if directory else _encode_rows(entry.rows),
+        )
+        for entry in entries
+    ]
+    state: dict[str, Any] = msgspec.to_builtins(_State(3, columns, segments, version))
+    return state
+
+
+def _encode_rows(rows: NDArray[np.uint8]) -> list[str]:
+    """Pickle protocol 2, as in `torch.save`, keeps copies of all `bytes`, and copies one `str` at a time."""
+    data = pyzstd.compress(rows.reshape(-1).data, COMPRESSION_OPTIONS)
+    offsets = range(0, len(data), STATE_CHUNK_BYTES)
+    return [msgspec.to_builtins(data[offset : offset + STATE_CHUNK_BYTES]) for offset in offsets]  # As base64.
+
+
+def decode_state(
+    state: Mapping[str, Any], directory: RowDirectory | None
+) -> Generator[tuple[RowType, Entry], None, None]:
+    """Yield the entries of any release's state, one at a time. `directory` has its files if it was moved there."""
+    try:
+        if msgspec.convert(state, _Version).version < 3:
+            yield from _decode_earlier_state(msgspec.convert(state, _EarlierState))
+            return
+        parsed_state = msgspec.convert(state, _State)
+        row_type = np.dtype([(name, dtype, tuple(shape)) for name, dtype, shape in parsed_state.columns])
+        if row_type.hasobject:
+            raise ValueError("a column has the dtype object")
+        for segment, data in _read_segments(parsed_state, directory):
+            rows = data.reshape(-1, row_type.itemsize)
+            if len(rows) != segment.row_count:
+                rows = rows[-segment.row_count :].copy()  # A view would retain the evicted rows.
+            entry = Entry(segment.id, segment.task, segment.site, rows, segment.time, segment.is_trimmed)
+            entry.file_name = segment.rows if isinstance(segment.rows, str) else ""
+            yield row_type, entry
+    except InvalidCheckpointError:
+        raise
+    except FileNotFoundError as error:
+        raise InvalidCheckpointError(f"The rows of state are missing: {error}. Pass their directory=.") from error
+    except (msgspec.MsgspecError, safetensors.SafetensorError, pyzstd.ZstdError, TypeError, ValueError) as error:
+        raise InvalidCheckpointError(f"state is not the result of ReplayBuffer.state_dict(): {error}.") from error
+
+
+def _read_segments(state: _State, directory: RowDirectory | None) -> Iterator[tuple[_SegmentState, NDArray[np.uint8]]]:
+    if state.directory is None:
+        for segment in state.segments:
+            frame = b"".join(msgspec.convert(segment.rows, list[bytes]))
+            yield segment, np.frombuffer(pyzstd.decompress(frame), np.uint8)
+        return
+    if directory is None or directory.get_id() != state.directory.id:
+        directory = RowDirectory(Path(state.directory.path))
+    segments = {msgspec.convert(segment.rows, FileName): segment for segment in state.segments}
+    with directory.open_state(state.directory, segments.keys()) as (stored_names, expired_names):
+        if expired_names:
+            logger.warning(
+                "%s keeps the rows of its last two states. %d of the %d segments of this older one are gone.",
+                *(directory.path, len(expired_names), len(segments)),
+            )
+        yield from ((segment, directory.read_rows(name)) for name, segment in segments.items() if name in stored_names)
+
+
+def _decode_earlier_state(state: _EarlierState) -> Iterator[tuple[RowType, Entry]]:
+    for segment_id, task, site, chunks in state.segments:
+        columns = safetensors.numpy.load(chunks if isinstance(chunks, bytes) else b"".join(chunks))
+        row_type = create_row_type(columns)
+        yield row_type, Entry(segment_id, task, site, pack_rows(columns, row_type), state.times.get(segment_id, 0.0))
