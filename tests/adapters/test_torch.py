@@ -44,7 +44,12 @@ def test_manual_seed_repeats_an_epoch(reader):
     epochs = []
     for _ in range(2):
         torch.manual_seed(1)
-        epochs.append([tensors["value"].tolist() for _, tensors in ReplayDataset(reader, 8, 3, tasks="common")])
+        epochs.append(
+            [
+                tensors["value"].tolist()
+                for _, tensors in ReplayDataset(reader, 8, 3, tasks="common", deterministic=True)
+            ]
+        )
     assert epochs[0] == epochs[1] != []
 
 

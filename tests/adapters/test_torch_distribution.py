@@ -17,7 +17,7 @@ def create_dataset(network, task):
     agent = network.open_agent(task)
     segment_ids = [agent.publish({"value": values}, task).segment_id for values in np.split(np.arange(2000), 2)]
     wait_until(lambda: len(list(agent.list_available(task))) == 2)
-    return ReplayDataset(agent.create_reader(), 32, 20, tasks=task), agent, segment_ids
+    return ReplayDataset(agent.create_reader(), 32, 20, tasks=task, deterministic=True), agent, segment_ids
 
 
 def load_epoch(dataset):

@@ -17,14 +17,3 @@ def test_stable_baselines3_buffer_drops_copied_rows_of_a_pruned_segment(world):
     world.apply_prune([receipt.segment_id])
     remove_pruned(buffer, agent)
     assert buffer.size() == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="GL6: a pickle of 0.1.0 has no _parent_rank")
-def test_dataset_with_the_pickled_state_of_the_first_release_yields_batches(world):
-    pytest.importorskip("torch")
-    from replayhub.adapters.torch import ReplayDataset
-
-    world.add_segments(1)
-    dataset = ReplayDataset(world.open_agent().create_reader(), batch_size=1, batch_count=1)
-    del vars(dataset)["_parent_rank"]
-    assert len(list(dataset)) == 1

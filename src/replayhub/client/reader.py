@@ -5,6 +5,8 @@ import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from replayhub.client.arguments import (
     DEFAULT_BALANCE,
     normalize_balance,
@@ -22,6 +24,17 @@ from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, FindExcluded, 
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS
 
 LOOKUP_BATCH_SIZE = 1024
+
+
+class SampleObserver:
+    """Follows `Reader.read_sample`. An exception ends that call."""
+
+    def order_reads(self, deliveries: list[Delivery]) -> list[Delivery]:
+        """Called with each draw. The result may have repeats."""
+        return deliveries
+
+    def record_read(self, segment: Segment) -> None:
+        pass
 
 
 class Reader:
@@ -91,19 +104,23 @@ class Reader:
             seed=secrets.randbits(63) if seed is None else validate_count(seed, "seed") % 2**63,
             balance=list(normalize_balance(balance)),
             tasks=normalize_tasks(tasks),
-            agent=self._agent_name,
         )
+        return self.read_sample(request, SampleObserver())
+
+    def read_sample(self, request: SampleSegments, observer: SampleObserver) -> list[Segment]:
+        """The implementation of `sample_segments`, for this package's adapters."""
+        request = replace(request, agent=self._agent_name)
         deadline = Deadline(self._connection.timeout_seconds)
         segments: dict[str, Segment] = {}
         unavailable_ids: dict[str, None] = {}
         progress = ReadProgress(deadline)
 
-        def read_sample() -> list[Segment]:
+        def read_draw() -> list[Segment]:
             nonlocal progress
             request.unavailable_ids = list(unavailable_ids)[-MAX_BATCH_ID_COUNT:]
             deliveries = self._connection.call(request, deadline)
             last_error = None
-            for segment_id, delivery in {item.segment.id: item for item in deliveries}.items():
+            for segment_id, delivery in {item.segment.id: item for item in observer.order_reads(deliveries)}.items():
                 if segment_id in segments:
                     continue
                 try:
@@ -116,13 +133,14 @@ class Reader:
                     unavailable_ids[segment_id], last_error = None, error  # The next draw may replace it.
                 else:
                     unavailable_ids.pop(segment_id, None)
+                    observer.record_read(segments[segment_id])
                     deadline.restart_timer()
                     progress = ReadProgress(deadline)
             if last_error:
                 raise last_error
             return [segments[delivery.segment.id] for delivery in deliveries]
 
-        return self._connection.retry(read_sample, deadline)
+        return self._connection.retry(read_draw, deadline)
 
     def _read_delivery(self, delivery: Delivery, progress: ReadProgress) -> Segment:
         timeout_seconds = min(max(self._timeout_seconds, MIN_READ_TIMEOUT_SECONDS), INACTIVITY_TIMEOUT_SECONDS)

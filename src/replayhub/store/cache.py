@@ -80,6 +80,9 @@ class SegmentCache:
             logger.warning("Cannot list the directory cache/%s. %s", shard, error)
             return []
 
+    def list_recent_ids(self, max_count: int) -> list[str]:
+        return list(itertools.islice(reversed(self._entries), max_count))
+
     def is_ready(self, segment_id: str) -> bool:
         """Return whether the file can be served as it is, and if so mark it as recently used."""
         entry = self._entries.get(segment_id)

@@ -11,7 +11,7 @@ from replayhub.site.delivery.pull_requests import create_delivery
 from replayhub.site.delivery.sampling import SegmentSampler
 from replayhub.site.outbox.queue import Outbox
 from replayhub.transport.messages.agent import Delivery, GetReceipts
-from replayhub.transport.messages.reader import FindExcluded, LocateSegment, SampleSegments
+from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, FindExcluded, LocateSegment, SampleSegments
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.transport.service import Principal
 
@@ -42,7 +42,8 @@ class ReaderRequests:
         # If all hubs are up, a failure is transient. If none is, replacements would restrict the sample to the cache.
         is_partial_outage = {link.is_up for link in self._node.links} == {False, True}
         replaced_ids = request.unavailable_ids if is_partial_outage else []
-        adds = await self._sampler.sample_adds(request, excluded_ids, replaced_ids)
+        allowed_ids = cache.list_recent_ids(MAX_SAMPLE_COUNT) if request.is_cached_only else None
+        adds = await self._sampler.sample_adds(request, excluded_ids, replaced_ids, allowed_ids)
         return [create_delivery(self._node.cache, SegmentEntry.from_add(add)) for add in adds]
 
     async def handle_find_excluded(self, _principal: Principal, request: FindExcluded) -> list[str]:

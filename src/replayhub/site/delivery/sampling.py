@@ -65,7 +65,11 @@ class SegmentSampler:
         catalog.rewrite_listeners.append(self._mark_stale)
 
     async def sample_adds(
-        self, request: SampleSegments, excluded_ids: Iterable[str] = (), replaced_ids: Sequence[str] = ()
+        self,
+        request: SampleSegments,
+        excluded_ids: Iterable[str] = (),
+        replaced_ids: Sequence[str] = (),
+        allowed_ids: Iterable[str] | None = None,
     ) -> list[Add]:
         deadline = get_time() + MAX_INDEXING_SECONDS
         while self._index_next_page():
@@ -74,6 +78,8 @@ class SegmentSampler:
             await asyncio.sleep(0)
         # P5: no await follows the last update, so the index holds exactly the segments that are live now.
         excluded = self._find_positions(excluded_ids)
+        if allowed_ids is not None:
+            excluded |= self._indexed - self._find_positions(allowed_ids)
         groups = {
             group: candidates
             for group, indexed in sorted(self._positions.items())

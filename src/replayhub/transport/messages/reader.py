@@ -40,3 +40,4 @@ class SampleSegments(Request[list[Delivery]]):
     tasks: Names | None = None
     agent: Name | None = None  # What this agent has rejected is not drawn.
     unavailable_ids: SegmentIds = []  # Their reads have failed. While only some hubs are down, others replace them.
+    is_cached_only: bool = False  # Draws from the MAX_SAMPLE_COUNT segments that the site's cache has used last.
