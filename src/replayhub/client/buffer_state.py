@@ -7,8 +7,8 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
-import pyzstd
 import safetensors.numpy
+import zstandard
 from numpy.typing import NDArray
 
 from replayhub.client.row_files import DirectoryVersion, FileName, RowDirectory
@@ -18,11 +18,6 @@ from replayhub.errors import InvalidCheckpointError, InvalidRequestError
 logger = logging.getLogger(__name__)
 
 STATE_CHUNK_BYTES = 256 * 1024
-COMPRESSION_OPTIONS: dict[int, int] = {
-    pyzstd.CParameter.compressionLevel: 1,
-    pyzstd.CParameter.enableLongDistanceMatching: 1,  # It finds `observation` again in `next_observation`.
-    pyzstd.CParameter.checksumFlag: 1,
-}
 
 
 class _Version(msgspec.Struct):
@@ -75,7 +70,9 @@ def encode_state(row_type: RowType, entries: Sequence[Entry], directory: RowDire
 
 def _encode_rows(rows: NDArray[np.uint8]) -> list[str]:
     """Pickle protocol 2, as in `torch.save`, keeps copies of all `bytes`, and copies one `str` at a time."""
-    data = pyzstd.compress(rows.reshape(-1).data, COMPRESSION_OPTIONS)
+    # Long-distance matching finds `observation` again in `next_observation`.
+    parameters = zstandard.ZstdCompressionParameters(compression_level=1, enable_ldm=True, write_checksum=True)
+    data = zstandard.ZstdCompressor(compression_params=parameters).compress(rows.reshape(-1).data)
     offsets = range(0, len(data), STATE_CHUNK_BYTES)
     return [msgspec.to_builtins(data[offset : offset + STATE_CHUNK_BYTES]) for offset in offsets]  # As base64.
 
@@ -103,7 +100,7 @@ def decode_state(
         raise
     except FileNotFoundError as error:
         raise InvalidCheckpointError(f"The rows of state are missing: {error}. Pass their directory=.") from error
-    except (msgspec.MsgspecError, safetensors.SafetensorError, pyzstd.ZstdError, TypeError, ValueError) as error:
+    except (msgspec.MsgspecError, safetensors.SafetensorError, zstandard.ZstdError, TypeError, ValueError) as error:
         raise InvalidCheckpointError(f"state is not the result of ReplayBuffer.state_dict(): {error}.") from error
 
 
@@ -111,7 +108,7 @@ def _read_segments(state: _State, directory: RowDirectory | None) -> Iterator[tu
     if state.directory is None:
         for segment in state.segments:
             frame = b"".join(msgspec.convert(segment.rows, list[bytes]))
-            yield segment, np.frombuffer(pyzstd.decompress(frame), np.uint8)
+            yield segment, np.frombuffer(zstandard.decompress(frame), np.uint8)
         return
     if directory is None or directory.get_id() != state.directory.id:
         directory = RowDirectory(Path(state.directory.path))
