@@ -11,7 +11,7 @@ from replayhub.client import reader as reader_module
 from replayhub.client.connection import NodeConnection
 from replayhub.errors import UnreachableError
 from replayhub.transport.messages.reader import LocateSegment, SampleSegments
-from tests.harness import wait_until
+from tests.harness import publish_saved, wait_until
 
 torch = pytest.importorskip("torch")
 
@@ -122,9 +122,10 @@ def test_failed_download_raises_in_the_training_loop(shared_network, downloads):
         list(batches)
 
 
-def test_site_draws_only_cached_segments_on_request(shared_network, segment_ids):
-    reader = reader_module.Reader(shared_network.get_agent_kit("site-2"), timeout_seconds=60)
-    wait_until(lambda: set(segment_ids) <= set(shared_network.sites[1].list_segment_ids()))
+def test_site_draws_only_cached_segments_on_request(start_network):
+    network = start_network(2, 2, site_config={"prefetch_tasks": ["other"]})
+    network.wait_until_listed(segment_ids := publish_saved(network.open_agent("writer"), 5, "liver"))
+    reader = reader_module.Reader(network.get_agent_kit("site-2"), timeout_seconds=60)
     request, observer = SampleSegments(4, 0, is_cached_only=True), reader_module.SampleObserver()
     assert reader.read_sample(request, observer) == []
     reader.get_segment(segment_ids[2])
