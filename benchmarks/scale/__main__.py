@@ -5,12 +5,14 @@ from pathlib import Path
 
 import click
 
-from benchmarks.scale import agent, cap_lag, damage, partition, payloads, prune, restart, storm
+from benchmarks.scale import agent, cap_lag, damage, outage, partition, payloads, prune, restart, storm
 from benchmarks.scale.network import Scale, VerificationError
 
 SCENARIOS = {
     "partition": partition.run_scenario,
     "damage": damage.run_scenario,
+    "return-after-crash": outage.run_crash_scenario,
+    "return-after-partition": outage.run_partition_scenario,
     "storm": storm.run_scenario,
     "restart": restart.run_scenario,
     "agent": agent.run_scenario,

@@ -1,4 +1,4 @@
-# GC2: a full ring of hubs stopped saving (partly open)
+# GC2: a full ring of hubs stopped saving
 
 - **Found by** a model tester, on real processes.
 - **Symptom:** six hubs of 1 MB each dialled only two neighbours. 6 of 40 further segments were saved.
@@ -12,9 +12,9 @@
   copies, and also checks that a save during the cut gets none.
 - **Cost:** optional fields in three hub requests and their responses. While an excess awaits a majority, a hub probes every 5 s.
 
-## Still open
+## A network that is nearly full
 
-The tester's case cuts the links of a network that is nearly full. It now saved all 40 segments in 2 of 3 runs, and 5 in the third,
-with the segments below the prune threshold. A holder that loses its link to the other holder makes a further copy, and can evict
-none without direct vouches (R6). Those copies can fill the caps, and no outage may prune below the limit. Ending that needs relayed
-surveys and vouches, which was not attempted. `tests/known_issues/test_storage_caps.py` shows it.
+The tester's case cuts the links of a network that is nearly full. It still saved only 5 of 40 segments in one of three runs.
+A holder that loses its link to the other holder makes a further copy, and can evict none without direct vouches (R6). Those
+copies filled the caps, and no outage may prune below the limit. They now leave an [upload reserve](../repair-after-outage.md#space-for-uploads).
+See `test_network_keeps_saving_beyond_its_limit_after_it_becomes_a_ring` in `tests/simulation/test_repair_after_outage.py`.

@@ -5,9 +5,8 @@ import dataclasses
 
 import pytest
 
-from tests.harness.caps import SMALL_CAP, save_at_site
+from tests.harness.caps import SMALL_CAP
 from tests.harness.scripted_world import ScriptedWorld, run_script
-from tests.simulation.test_cap_prunes import keep_only_links
 from tests.simulation.test_full_network import create_sized_upload, upload_until_saved
 from tests.simulation.world import run_simulation
 
@@ -36,18 +35,6 @@ def test_new_network_whose_halves_fill_before_they_have_connected_keeps_saving()
         assert len(world.oracle.saved_ids) == 26
 
     run_simulation(0, run_scenario, ScriptedWorld, hub_count=4, site_count=2, storage_cap=10_000)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="GC2: holders without a link make further copies")
-def test_full_network_keeps_saving_after_it_becomes_a_ring():
-    async def run_scenario(world):
-        await world.save_segments(44)
-        await asyncio.sleep(10)
-        keep_only_links(world, [(index, (index + 1) % 6) for index in range(6)])
-        await asyncio.sleep(30)
-        await save_at_site(world, world.sites[0], 6)
-
-    run_script(run_scenario, hub_count=6, site_count=1, storage_cap=20_000, repair_delay_seconds=5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="HC2: six copies of over half a cap need six hubs")

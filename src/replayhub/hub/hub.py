@@ -102,7 +102,7 @@ class Hub(Node):
         self.sync = AntiEntropy(self, self.get_hub_state)
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
-        self.moves = MoveQueue(self.replicas)
+        self.moves = MoveQueue(self.name, self.catalog.settings, self.replicas)
         self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
@@ -110,7 +110,7 @@ class Hub(Node):
         self.upload_completer = UploadCompleter(self.catalog, self.replicas, self.surveyor, self.author)
         self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.evictor, self.upload_completer)
         self.offloader = Offloader(self, self.replicas, self.surveyor, self.uploads)
-        self.restorer = Rereplicator(self, self.replicas, self.surveyor, self.moves)
+        self.restorer = Rereplicator(self, self.replicas, self.surveyor, topology, self.moves)
         self.scrubber = Scrubber(
             environment, self.replicas, options.scrub_bytes_per_second, options.scrub_interval_seconds
         )

@@ -6,8 +6,10 @@ import math
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator
 
+from replayhub.catalog.settings import Settings
 from replayhub.concurrency import Signal, get_time
 from replayhub.hub.replicas.store import ReplicaStore
+from replayhub.node.placement import Placement
 from replayhub.transport.messages.base import Upload
 
 MOVE_CONCURRENCY = 4
@@ -19,7 +21,9 @@ IDLE_SECONDS = 0.25  # Longer than the gap between two uploads of a site that ha
 class MoveQueue:
     """The queue is only in memory: a holder keeps its copy, and repeats its request, until both homes have theirs."""
 
-    def __init__(self, replicas: ReplicaStore) -> None:
+    def __init__(self, own_name: str, settings: Settings, replicas: ReplicaStore) -> None:
+        self._own_name = own_name
+        self._settings = settings
         self._replicas = replicas
         self._queue: OrderedDict[str, Upload] = OrderedDict()
         self._active_ids: set[str] = set()
@@ -48,12 +52,16 @@ class MoveQueue:
             await self._queued.wait_until(lambda: self._queue)
             await self._yield_to_uploads(next(iter(self._queue.values())))
             _, segment = self._queue.popitem(last=False)
-        if self._is_needed(segment):
-            self._active_ids.add(segment.id)
-            try:
-                await self._replicas.try_acquisition(segment)
-            finally:
-                self._active_ids.remove(segment.id)
+        if not self._is_needed(segment):
+            return
+        if self._own_name not in Placement.from_settings(self._settings).select_homes(segment.id):
+            await self._replicas.index.insert_missing([segment])  # `Rereplicator` checks that the homes still need it.
+            return
+        self._active_ids.add(segment.id)
+        try:
+            await self._replicas.try_acquisition(segment)
+        finally:
+            self._active_ids.remove(segment.id)
 
     def _is_needed(self, segment: Upload) -> bool:
         """A segment that has a row is held, pruned, or being restored without delay."""

@@ -10,7 +10,7 @@ from replayhub.concurrency import gather_all
 from replayhub.hub.replicas.index import NO_PARTNER, UNCHECKED_PARTNER, Replica, ReplicaState
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.replication.eviction import Evictor
-from replayhub.hub.replication.repair_plan import HubAvailability, plan_repair
+from replayhub.hub.replication.repair_plan import plan_repair
 from replayhub.hub.replication.replica_query import SURVEY_BATCH_SIZE, SURVEY_TIMEOUT_SECONDS, Survey, Surveyor
 from replayhub.hub.replication.topology import Topology
 from replayhub.hub.replication.upload_completion import UploadCompleter
@@ -69,7 +69,6 @@ class Repairer:
 
     async def _execute_plans(self, replicas: list[Replica], survey: Survey) -> None:
         own_name, placement = self._node.name, self._topology.get_placement()
-        awaited = placement.weights.keys() - survey.states.keys()
         own_copy = {own_name} if self._replicas.is_active else set()  # The survey omits it during its eviction.
         listed = self._node.catalog.look_up(replica.id for replica in replicas).adds
         may_defer = self._replicas.is_accepting and self._has_space_for_batch(replicas)
@@ -78,12 +77,8 @@ class Repairer:
         unsettled: list[Replica] = []
         for replica in replicas:
             ranking, is_listed = placement.rank_hubs(replica.id), replica.id in listed
-            holders, retiring = survey.holders[replica.id] | own_copy, survey.retiring[replica.id]
-            accepting, offloading = survey.find_accepting(replica), survey.offloading[replica.id]
-            hubs = HubAvailability(
-                holders, retiring, accepting, awaited, survey.are_connected, survey.congested, offloading
-            )
-            plan = plan_repair(own_name, ranking, replica.partner, hubs)
+            hubs, holders = survey.get_availability(replica, placement), survey.holders[replica.id] | own_copy
+            plan = plan_repair(own_name, ranking, replica.partner, hubs._replace(holders=holders))
             # A first upload sends its own second copy. A saved segment must not wait for a duplicate, which may stall.
             if is_listed or replica.id not in self._node.durable_files.incoming_ids:
                 copy_count = min(survey.count_replicas(replica.id), COPY_COUNT)
@@ -94,7 +89,7 @@ class Repairer:
             if is_listed or replica.id in self._completer.blocked:
                 self._evictor.set_vouchers(replica.id, plan.vouchers)
             if not is_listed and self._node.is_ready:  # Before that, a missing add has probably yet to arrive.
-                full_links = [] if accepting - {own_name} else self._list_capped_links()
+                full_links = [] if hubs.accepting - {own_name} else self._list_capped_links()
                 self._completer.enqueue_if_overdue(replica, holders - {own_name}, full_links)
             outcome = settled if plan.is_settled and is_listed else unsettled
             outcome.append(self._update_partner(replica, ranking, survey))

@@ -25,6 +25,11 @@ class RepairPlan(NamedTuple):
     is_settled: bool = False  # Nothing more to do until a hub or its disk changes.
 
 
+def is_surplus(own_name: str, ranking: Sequence[str], hubs: HubAvailability) -> bool:
+    """Return whether `own_name` would evict a copy as soon as it had obtained one."""
+    return bool(plan_repair(own_name, ranking, "", hubs._replace(holders={*hubs.holders, own_name})).vouchers)
+
+
 def plan_repair(own_name: str, ranking: Sequence[str], last_partner: str, hubs: HubAvailability) -> RepairPlan:
     """Plan for a segment whose present, active hubs rank as `ranking`."""
     holders, homes = hubs.holders, ranking[:COPY_COUNT]

@@ -7,9 +7,11 @@ from replayhub.concurrency import gather_all, get_time
 from replayhub.hub.replicas.index import LOST, UNAVAILABLE, Replica, ReplicaState
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.replication.rebalancing import MoveQueue
+from replayhub.hub.replication.repair_plan import HubAvailability
+from replayhub.hub.replication.upload_reserve import compute_upload_reserve
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
-from replayhub.node.placement import COPY_COUNT
+from replayhub.node.placement import COPY_COUNT, Placement
 from replayhub.transport.messages.admin import CheckPage, CountCopies, VerifyCopies
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.replication import (
@@ -37,7 +39,9 @@ MIN_HASH_COST_BYTES = 10**6  # What a smaller file counts towards a batch, becau
 class Survey:
     """The answers about some segments, by hub name. This hub's own answer is among them."""
 
-    def __init__(self, segment_ids: list[str], answers: Mapping[str, Holdings], peer_names: Iterable[str]) -> None:
+    def __init__(
+        self, segment_ids: list[str], answers: Mapping[str, Holdings], peer_names: Iterable[str], members: Placement
+    ) -> None:
         self.states = {name: answer.hub for name, answer in answers.items()}
         silent_names = set(peer_names) - answers.keys()
         # No hub that answered reaches any that did not. Otherwise those are only slow, or cut off from this one.
@@ -51,6 +55,7 @@ class Survey:
         self._caching = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.cached_ids)
         self._failing = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.failed_ids)
         self._answers = answers
+        self._members = members
 
     def count_replicas(self, segment_id: str) -> int:
         return len(self.holders[segment_id]) + len(self.retiring[segment_id])
@@ -68,10 +73,25 @@ class Survey:
 
     def find_accepting(self, replica: Replica) -> set[str]:
         """Return the hubs that have space for `replica`, and are not failing to obtain it."""
-        names = {
-            name for name, item in self._answers.items() if item.hub.is_accepting and item.spare_bytes >= replica.size
-        }
+        names = {name for name, item in self._answers.items() if item.hub.is_accepting and self._fits(replica, item)}
         return names - self._failing[replica.id]
+
+    def _fits(self, replica: Replica, answer: Holdings) -> bool:
+        remaining_bytes = answer.spare_bytes - replica.size
+        if not 0 <= remaining_bytes < answer.upload_reserve_bytes:
+            return remaining_bytes >= 0
+        return not self.count_replicas(replica.id) or answer.hub.name in self._members.select_homes(replica.id)
+
+    def get_availability(self, replica: Replica, placement: Placement) -> HubAvailability:
+        return HubAvailability(
+            self.holders[replica.id],
+            self.retiring[replica.id],
+            self.find_accepting(replica),
+            placement.weights.keys() - self.states.keys(),
+            self.are_connected,
+            self.congested,
+            self.offloading[replica.id],
+        )
 
     def are_connected(self, first_name: str, second_name: str) -> bool:
         """Return whether each of two hubs that answered can dial the other."""
@@ -89,6 +109,7 @@ class Surveyor:
         self._replicas = replicas
         self._index = replicas.index
         self._get_state = get_state
+        self._is_partition_partial = False  # According to the latest survey.
         self._request_failure_times: dict[str, list[float]] = {}  # By hub, of its latest consecutive AcquireReplicas.
 
     async def survey_hubs(
@@ -101,7 +122,15 @@ class Surveyor:
         for name in filter(self._is_failing_requests, responses):
             responses[name].failed_ids = segment_ids
         responses[self._node.name] = self._describe_holdings(segment_ids)
-        return Survey(segment_ids, responses, (link.name for link in self._node.links))
+        members = Placement.from_settings(self._node.catalog.settings)
+        survey = Survey(segment_ids, responses, (link.name for link in self._node.links), members)
+        self._is_partition_partial = not survey.are_silent_hubs_down
+        return survey
+
+    def get_upload_reserve_bytes(self) -> int:
+        return compute_upload_reserve(
+            self._node.catalog, self._replicas, self._node.links, is_partition_partial=self._is_partition_partial
+        )
 
     def _is_failing_requests(self, hub_name: str) -> bool:
         """A hub that cannot commit still answers surveys, and has no row in which to count its own failures."""
@@ -121,6 +150,7 @@ class Surveyor:
             cached_ids=[segment_id for segment_id in segment_ids if segment_id in self._node.cache],
             failed_ids=segment_ids if self._replicas.is_disk_stalled else failed_ids,
             spare_bytes=self._replicas.get_spare_bytes(),
+            upload_reserve_bytes=self.get_upload_reserve_bytes(),
             is_congested=self.is_congested,
             offloading_ids=[segment_id for segment_id in segment_ids if segment_id in self.offloading_ids],
             unreachable_hubs=[link.name for link in self._node.links if not link.is_up],

@@ -1,19 +1,26 @@
-"""Obtains the replicas that this hub should hold, fewest copies first, and finds out which segments are lost (P2)."""
+"""Obtains the replicas that this hub should hold, fewest copies first, and finds out which segments are lost (P2).
+
+A missing replica's row only names a candidate. Each batch is derived from the hubs that are present when it starts, and
+ends when they change, so no request outlasts its cause.
+"""
 
 import asyncio
 import contextlib
 import logging
 from collections import defaultdict
+from collections.abc import AsyncIterator
 
 from replayhub.concurrency import Signal, gather_all, map_concurrently
 from replayhub.errors import ReplayHubError
 from replayhub.hub.replicas.index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, Replica, ReplicaState
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.replication.rebalancing import IDLE_SECONDS, MoveQueue
+from replayhub.hub.replication.repair_plan import is_surplus
 from replayhub.hub.replication.replica_query import SURVEY_BATCH_SIZE, SURVEY_TIMEOUT_SECONDS, Survey, Surveyor
+from replayhub.hub.replication.topology import Topology
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
-from replayhub.node.placement import COPY_COUNT
+from replayhub.node.placement import COPY_COUNT, Placement
 from replayhub.store.small_segments import MAX_SMALL_SEGMENT_BYTES
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.replication import MAX_SMALL_REPLICA_COUNT, AcquireReplicas, ReadSmallReplicas
@@ -27,11 +34,14 @@ LOST_BATCH_PAUSE_SECONDS = 0.5
 
 
 class Rereplicator:
-    def __init__(self, node: Node, replicas: ReplicaStore, surveyor: Surveyor, moves: MoveQueue) -> None:
+    def __init__(
+        self, node: Node, replicas: ReplicaStore, surveyor: Surveyor, topology: Topology, moves: MoveQueue
+    ) -> None:
         self._node = node
         self._replicas = replicas
         self._index = replicas.index
         self._surveyor = surveyor
+        self._topology = topology
         self._moves = moves
         self._acquisition_count = 0
         self._acquisition_ended = Signal()
@@ -52,36 +62,71 @@ class Rereplicator:
             self._replicated_ids = set()
 
     async def _acquire_batch(self, due: list[Replica]) -> None:
-        due = await self._exclude_unavailable(await self._replicas.exclude_pruned(due))
+        view = self._topology.get_view()
+        due = await self._select_needed(await self._replicas.exclude_pruned(due), Placement(view.weights))
         acquired_ids = await self._acquire_small_replicas(due)
         replicas = [replica for replica in due if replica.id not in acquired_ids][:ACQUISITION_BATCH_SIZE]
-        uploads = [replica.get_upload() for replica in replicas]
-        outcomes = await map_concurrently(self._try_acquisition, uploads, ACQUISITION_CONCURRENCY)
-        if failed := [replica for replica, is_acquired in zip(replicas, outcomes, strict=True) if not is_acquired]:
+        failed: list[Replica] = []
+
+        async def acquire_replica(replica: Replica) -> None:
+            async with self._hold_transfer_slot():
+                # After a change of the hubs, the row stays due for the next batch.
+                if view == self._topology.get_view() and not await self._replicas.try_acquisition(replica.get_upload()):
+                    failed.append(replica)
+
+        await map_concurrently(acquire_replica, replicas, ACQUISITION_CONCURRENCY)
+        if failed:
             # With `should_recheck`, the holders look for another hub.
             survey = await self._surveyor.survey_hubs([replica.id for replica in failed], should_recheck=True)
             await self._delegate_cached(failed, survey)
             await self._record_failures(failed, survey)
 
-    async def _exclude_unavailable(self, replicas: list[Replica]) -> list[Replica]:
-        """Spend one survey on the `replicas` without a known source, so that futile transfers delay no other."""
-        doubtful = [replica for replica in replicas if replica.partner in (NO_PARTNER, UNAVAILABLE, LOST)]
+    def _find_excess_ids(self, replicas: list[Replica]) -> set[str]:
+        """Return the IDs of the requested copies for other homes that would take the space reserved for uploads."""
+        if not (reserve_bytes := self._surveyor.get_upload_reserve_bytes()):
+            return set()
+        members, excess_ids = Placement.from_settings(self._node.catalog.settings), set()
+        spare_bytes = self._replicas.get_spare_bytes() - reserve_bytes
+        for replica in replicas:
+            is_optional = replica.size > spare_bytes and replica.partner == UNCHECKED_PARTNER
+            if is_optional and self._node.name not in members.select_homes(replica.id):
+                excess_ids.add(replica.id)
+            else:
+                spare_bytes -= replica.size
+        return excess_ids
+
+    async def _select_needed(self, replicas: list[Replica], placement: Placement) -> list[Replica]:
+        """Return the `replicas` to transfer now. Only a home that knows of a holder needs no survey."""
+        own_name, excess_ids = self._node.name, self._find_excess_ids(replicas)
+        doubtful = [
+            item
+            for item in replicas
+            if item.partner != UNCHECKED_PARTNER
+            or item.id in excess_ids
+            or own_name not in placement.select_homes(item.id)
+        ]
         if not doubtful:
             return replicas
         survey = await self._surveyor.survey_hubs([replica.id for replica in doubtful])
         self._replicated_ids = {replica.id for replica in doubtful if survey.count_replicas(replica.id)}
 
         def is_futile(replica: Replica) -> bool:
-            have_holders_returned = replica.partner == UNAVAILABLE and len(survey.holders[replica.id]) >= COPY_COUNT
-            return (have_holders_returned or not survey.has_source(replica.id)) and not self._replicas.has_file(replica)
+            if len(survey.holders[replica.id]) < COPY_COUNT:
+                return not survey.has_source(replica.id)
+            ranking, hubs = placement.rank_hubs(replica.id), survey.get_availability(replica, placement)
+            return replica.partner == UNAVAILABLE or is_surplus(own_name, ranking, hubs)
 
-        futile = {replica.id: replica for replica in doubtful if is_futile(replica)}
+        absent = [replica for replica in doubtful if not self._replicas.has_file(replica)]
+        futile = {replica.id: replica for replica in absent if is_futile(replica)}
         await self._record_failures(list(futile.values()), survey)
+        # P2: each has a holder, which reports the shortfall and repeats its request at a hub that has space.
+        refused_ids = excess_ids & self._replicated_ids & {replica.id for replica in absent}
+        await self._replicas.abandon_missing(sorted(refused_ids))
         lost_count = sum(replica.partner == LOST for replica in futile.values())
         if lost_count == SURVEY_BATCH_SIZE and self._moves.has_recent_upload():
             # R18: any hub's restart makes all lost rows due, and an upload's commits would wait behind their batches.
             await asyncio.sleep(LOST_BATCH_PAUSE_SECONDS)
-        return [replica for replica in replicas if replica.id not in futile]
+        return [replica for replica in replicas if replica.id not in futile and replica.id not in refused_ids]
 
     async def _delegate_cached(self, failed: list[Replica], survey: Survey) -> None:
         """Ask another hub to store each segment that is only in a cache, because it has no holder that would ask."""
@@ -118,13 +163,14 @@ class Rereplicator:
         await self._replicas.abandon_missing(obsolete_ids)
         await self._index.record_attempts(settled=[], unsettled=retried)
 
-    async def _try_acquisition(self, replica: Upload) -> bool:
+    @contextlib.asynccontextmanager
+    async def _hold_transfer_slot(self) -> AsyncIterator[None]:
         """R18: TCP shares a link by connection, so repair uses fewer of them while this hub receives uploads."""
         while self._acquisition_count >= ACQUISITION_CONCURRENCY_DURING_UPLOADS and self._moves.has_recent_upload():
             await self._acquisition_ended.wait(IDLE_SECONDS)
         self._acquisition_count += 1
         try:
-            return await self._replicas.try_acquisition(replica)
+            yield
         finally:
             self._acquisition_count -= 1
             self._acquisition_ended.notify()
