@@ -1,15 +1,11 @@
-"""Weighted rendezvous hashing: every hub computes the same order of hubs for a segment."""
+"""Every hub computes the same order of hubs for a segment."""
 
-import math
 from collections.abc import Mapping
 
-from blake3 import blake3
-
 from replayhub.catalog.settings import Settings, StorageCap
+from replayhub.transfer.rendezvous import Rendezvous
 
 COPY_COUNT = 2
-
-_MASK = 2**64 - 1
 
 
 def get_cap_bytes(settings: Settings, hub_name: str) -> int | None:
@@ -20,9 +16,7 @@ def get_cap_bytes(settings: Settings, hub_name: str) -> int | None:
 class Placement:
     def __init__(self, weights: Mapping[str, int]) -> None:
         self.weights = dict(weights)
-        self._hubs = [
-            (name, weight, int.from_bytes(blake3(name.encode()).digest(16)) | 1) for name, weight in weights.items()
-        ]
+        self._rendezvous = Rendezvous(weights)
 
     @classmethod
     def from_settings(cls, settings: Settings) -> "Placement":
@@ -36,11 +30,7 @@ class Placement:
         return cls({name: size or default_size for name, size in sizes.items()})
 
     def rank_hubs(self, segment_id: str) -> list[str]:
-        key = int(segment_id[:32], 16)  # Already uniform, so one multiplication for each hub is a sufficient hash.
-        costs = [
-            (-math.log(((key * salt >> 64 & _MASK) + 1) / 2**64) / weight, name) for name, weight, salt in self._hubs
-        ]
-        return [name for _, name in sorted(costs)]
+        return self._rendezvous.rank_peers(segment_id)
 
     def select_homes(self, segment_id: str) -> list[str]:
         return self.rank_hubs(segment_id)[:COPY_COUNT]

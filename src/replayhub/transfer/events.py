@@ -1,0 +1,157 @@
+"""The planner's interface: the events that it takes, and the instructions that it returns."""
+
+import enum
+from collections.abc import Hashable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+
+class Direction(enum.Enum):
+    DOWNLOAD = enum.auto()
+    UPLOAD = enum.auto()
+
+
+class Priority(enum.IntEnum):
+    """A lower value is served first. Transfers of one priority are served in the order in which they were added."""
+
+    SAVE = enum.auto()  # Includes second copies.
+    RESTORATION = enum.auto()
+    PULL = enum.auto()
+    PREFETCH = enum.auto()
+    MOVE = enum.auto()
+
+
+class Failure(enum.Enum):
+    BUSY = enum.auto()  # The peer cannot serve this range soon.
+    INTERRUPTED = enum.auto()  # The connection failed or timed out.
+    PERMANENT = enum.auto()  # The peer lacks this file, or will not accept it.
+
+
+class Peer(NamedTuple):
+    name: str
+    round_trip_seconds: float = 0.0
+    weight: float = 1.0  # A relay's share of the ranges.
+
+
+class Version(NamedTuple):
+    """Identifies the file that ranges belong to: `tag` is a download's ETag, or the name of an upload's receiver."""
+
+    tag: str
+    size: int
+
+
+class Range(NamedTuple):
+    id: int
+    key: Hashable
+    start: int
+    stop: int
+
+
+@dataclass(frozen=True, slots=True)
+class AddTransfer:
+    key: Hashable
+    segment_id: str
+    direction: Direction
+    size: int  # For a download, the expected size. A hub's stored file may have another.
+    priority: Priority
+    hubs: tuple[Peer, ...]  # In order of preference.
+    relays: tuple[Peer, ...] = ()  # May include this node, which then fetches its own ranges first.
+    is_growing: bool = False  # An upload of a file that is still arriving sends only what RangeReadable has reported.
+
+
+@dataclass(frozen=True, slots=True)
+class RangeReadable:
+    """`start` is a multiple of BLOCK_BYTES, and so is `stop` unless it is the file's size."""
+
+    key: Hashable
+    start: int
+    stop: int
+
+
+@dataclass(frozen=True, slots=True)
+class SetPriority:
+    key: Hashable
+    priority: Priority
+
+
+@dataclass(frozen=True, slots=True)
+class CancelTransfer:
+    key: Hashable
+
+
+@dataclass(frozen=True, slots=True)
+class RangeCompleted:
+    """The peer has sent or accepted the part of the range that lies within its file, which may be empty."""
+
+    range_id: int
+    version: Version | None = None  # Required for a download.
+    wait_seconds: float = 0.0  # The time for which the peer waited for these bytes itself.
+
+
+@dataclass(frozen=True, slots=True)
+class RangeFailed:
+    range_id: int
+    failure: Failure
+
+
+@dataclass(frozen=True, slots=True)
+class FileVerified:
+    """Answers VerifyFile."""
+
+    key: Hashable
+    is_correct: bool
+
+
+Event = AddTransfer | RangeReadable | SetPriority | CancelTransfer | RangeCompleted | RangeFailed | FileVerified
+
+
+@dataclass(frozen=True, slots=True)
+class SendRequest:
+    """Report each of `ranges` with RangeCompleted or RangeFailed. Several ranges are a batch of whole small files.
+
+    An upload ends with a *commit*, which asks the peer to verify and store the file: a range that is the whole file,
+    or else an empty range after all the others.
+    """
+
+    peer: str
+    direction: Direction
+    priority: Priority
+    ranges: list[Range]
+    is_relay_fill: bool = False  # Other sites wait for these bytes, so a hub serves them before other downloads.
+
+
+@dataclass(frozen=True, slots=True)
+class CancelRange:
+    range_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class WriteRange:
+    """Write bytes `start` to `stop`, which the completed range includes, to the temporary file of `version`."""
+
+    range_id: int
+    key: Hashable
+    version: Version
+    start: int
+    stop: int
+
+
+@dataclass(frozen=True, slots=True)
+class VerifyFile:
+    key: Hashable
+    version: Version
+
+
+@dataclass(frozen=True, slots=True)
+class ReportCorruption:
+    key: Hashable
+    peer: str
+
+
+@dataclass(frozen=True, slots=True)
+class EndTransfer:
+    key: Hashable
+    version: Version | None  # None if every hub has failed.
+
+
+Instruction = SendRequest | CancelRange | WriteRange | VerifyFile | ReportCorruption | EndTransfer

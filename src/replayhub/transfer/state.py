@@ -1,0 +1,177 @@
+"""The state of one transfer: which blocks each version of its file lacks, and which peers can supply or take them."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from blake3 import blake3
+
+from replayhub.transfer.blocks import BLOCKS_PER_RANGE, create_mask
+from replayhub.transfer.events import AddTransfer, Direction, Version
+from replayhub.transfer.flow_control import BLOCK_BYTES, MIN_TIMEOUT_SECONDS, RANGE_BYTES, TARGET_DELAY_SECONDS, Route
+from replayhub.transfer.rendezvous import Rendezvous
+
+SMALL_FILE_BYTES = 512 * 1024  # Up to this size, a file is one range, which may be batched and uses no relay.
+DIVERSION_SECONDS = 0.5  # A younger transfer waits for its preferred peers, which keeps traffic within the region.
+MAX_FAILURE_COUNT = 3  # Successive failures of a hub while the transfer makes no progress.
+SWITCH_FACTOR = 2  # Another version must promise to finish this many times sooner, because estimates are noisy.
+
+
+@dataclass(eq=False, slots=True)
+class Request:
+    """One HTTP request, which occupies a connection until all of its ranges have ended."""
+
+    range_count: int = 0
+    byte_count: int = 0
+
+
+@dataclass(eq=False, slots=True)
+class Attempt:
+    """One outstanding range."""
+
+    id: int
+    transfer: "Transfer"
+    route: Route
+    request: Request
+    blocks: int
+    stop: int
+    byte_count: int
+    start_time: float
+    deadline: float
+    is_probe: bool  # It only measures the route: no block waits for it.
+    is_commit: bool
+    rival: "Attempt | None"  # The overdue attempt that this one races against.
+    route_bytes: int = 0  # The outstanding bytes just after its start.
+    link_bytes: int = 0
+    is_overdue: bool = False
+
+
+@dataclass(eq=False, slots=True)
+class Assembly:
+    """One version of the file, as far as it has arrived. Ranges of different versions are never combined."""
+
+    version: Version
+    missing: int
+    sent_blocks: dict[Route, int] = field(default_factory=dict)  # The blocks that each peer has supplied.
+    suspects: list[Route] = field(default_factory=list)  # Senders whose blocks were discarded after a hash mismatch.
+    replaced_sender: Route | None = None  # The only sender whose blocks were replaced since the last mismatch.
+
+
+class Transfer:
+    def __init__(self, event: AddTransfer, now: float, sequence: int, routes: dict[str, Route], node_name: str) -> None:
+        self.key = event.key
+        self.direction = event.direction
+        self.priority = event.priority
+        self.sequence = sequence
+        self.diversion_time = now + DIVERSION_SECONDS
+        self.is_upload = event.direction is Direction.UPLOAD
+        self.hubs = [routes[hub.name] for hub in event.hubs]
+        self.attempts: dict[int, Attempt] = {}
+        self.assemblies: dict[Version, Assembly] = {}
+        self.versions: dict[Route, Version] = {}
+        self.excluded: set[Route] = set()
+        self.failure_counts: Counter[Route] = Counter()
+        self.failure_ids: dict[Route, int] = {}  # Attempts with a higher ID began after the last failure.
+        self.verifying: Assembly | None = None
+        self.relay_blocks: dict[Route, int] = {}  # A relay is asked only once for each of its blocks.
+        self.own_blocks = 0  # Those for which this node is the relay.
+        self.readable = 0 if event.is_growing else -1  # The blocks that an upload can send.
+        self.unassigned = 0  # Blocks that `leader` lacks, and that no attempt will supply.
+        self.usable_hubs: list[Route] = []  # Those that get the leader's blocks, in order of preference.
+        self.leader = Assembly(Version("", event.size), create_mask(event.size))  # The version to complete.
+        if self.is_upload:
+            for hub in reversed(self.hubs):
+                self.leader = self.record_version(hub, Version(hub.peer, event.size))
+        elif event.relays and event.size > SMALL_FILE_BYTES:
+            self._assign_relays(event, routes, node_name)
+
+    def _assign_relays(self, event: AddTransfer, routes: dict[str, Route], node_name: str) -> None:
+        rendezvous = Rendezvous({relay.name: relay.weight for relay in event.relays})
+        for index in range(-(-event.size // RANGE_BYTES)):
+            name = rendezvous.rank_peers(blake3(f"{event.segment_id}/{index}".encode()).hexdigest())[0]
+            blocks = create_mask(RANGE_BYTES) << index * BLOCKS_PER_RANGE
+            if name == node_name:
+                self.own_blocks |= blocks
+            else:
+                self.relay_blocks[routes[name]] = self.relay_blocks.get(routes[name], 0) | blocks
+
+    @property
+    def is_small(self) -> bool:
+        return self.leader.version.size <= SMALL_FILE_BYTES
+
+    def record_version(self, route: Route, version: Version) -> Assembly:
+        if self.versions.setdefault(route, version) != version:
+            self.versions[route] = version
+            self.excluded.add(route)  # Otherwise a peer could start new versions forever.
+        if version not in self.assemblies:
+            self.assemblies[version] = Assembly(version, create_mask(version.size))
+            if not self.leader.version.tag:
+                self.leader = self.assemblies[version]
+        return self.assemblies[version]
+
+    def is_eligible(self, route: Route) -> bool:
+        return route not in self.excluded and self.failure_counts.get(route, 0) < MAX_FAILURE_COUNT
+
+    def can_serve(self, route: Route, assembly: Assembly) -> bool:
+        """A peer that has not answered yet is assumed to have every version."""
+        has_version = self.versions.get(route, assembly.version) == assembly.version
+        return has_version and route not in assembly.suspects and self.is_eligible(route)
+
+    def update_plan(self) -> None:
+        """Recompute `leader`, `usable_hubs` and `unassigned`."""
+        for assembly in self.assemblies.values():
+            if assembly.suspects and not self.verifying and not any(self.can_serve(hub, assembly) for hub in self.hubs):
+                self._restart_from_one_hub(assembly)
+        if len(self.assemblies) > 1:
+            self.leader = min(self.assemblies.values(), key=self._estimate_cost)
+        hubs = [hub for hub in self.hubs if self.can_serve(hub, self.leader)]
+        self.usable_hubs = [hub for hub in hubs if not hub.is_suspect] or hubs
+        self.unassigned = 0 if self.verifying else self.leader.missing & self.readable
+        for attempt in self.attempts.values():
+            if not attempt.is_probe and self.versions.get(attempt.route, self.leader.version) == self.leader.version:
+                self.unassigned &= ~attempt.blocks
+
+    def _restart_from_one_hub(self, assembly: Assembly) -> None:
+        """No hub is left to replace the suspects' blocks. With a single sender, the next mismatch is conclusive."""
+        assembly.suspects, assembly.sent_blocks, assembly.replaced_sender = [], {}, None
+        assembly.missing = create_mask(assembly.version.size)
+        assembly.suspects = [hub for hub in self.hubs if self.can_serve(hub, assembly)][1:]
+        self.relay_blocks.clear()
+
+    def _estimate_cost(self, assembly: Assembly) -> tuple[int, float, int]:
+        """Compare versions by their hubs' health, then by the remaining time, then by the order of preference."""
+        hubs = [hub for hub in self.hubs if self.can_serve(hub, assembly)]
+        healthy_hubs = [hub for hub in hubs if not hub.is_suspect]
+        if not hubs:
+            return 2, 0.0, 0
+        is_leader = assembly is self.leader
+        windows = [hub.window_bytes for hub in healthy_hubs or hubs if is_leader or hub.is_measured]
+        seconds = math.inf
+        if windows:
+            seconds = assembly.missing.bit_count() * BLOCK_BYTES / max(windows) * TARGET_DELAY_SECONDS
+        if not is_leader:
+            seconds = max(SWITCH_FACTOR * seconds, MIN_TIMEOUT_SECONDS)
+        return int(not healthy_hubs), seconds, self.hubs.index(hubs[0])
+
+    def handle_verification(self, is_correct: bool) -> Route | None:
+        """Return the sender that is now known to be at fault, if there is one.
+
+        After a mismatch, the blocks of one sender at a time are replaced, relays first. If the file is then correct,
+        the sender that was replaced last is at fault. So is the only sender of a file that is not correct.
+        """
+        assembly, self.verifying = self.verifying, None
+        assert assembly is not None
+        if is_correct:
+            return assembly.replaced_sender
+        sender = min(
+            assembly.sent_blocks, key=lambda route: (route in self.hubs, assembly.sent_blocks[route].bit_count())
+        )
+        assembly.missing |= assembly.sent_blocks.pop(sender)
+        if assembly.sent_blocks:
+            assembly.suspects.append(sender)
+            assembly.replaced_sender = sender
+            return None
+        assembly.suspects.clear()
+        assembly.replaced_sender = None
+        self.excluded.add(sender)
+        return sender

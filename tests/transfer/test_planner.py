@@ -1,0 +1,200 @@
+"""The planner's rules, one at a time."""
+
+import pytest
+
+from replayhub.transfer.events import (
+    AddTransfer,
+    CancelRange,
+    CancelTransfer,
+    Direction,
+    EndTransfer,
+    Failure,
+    FileVerified,
+    Peer,
+    Priority,
+    RangeCompleted,
+    RangeFailed,
+    RangeReadable,
+    SendRequest,
+    SetPriority,
+    Version,
+)
+from replayhub.transfer.flow_control import MAX_REQUEST_COUNT, MIN_TIMEOUT_SECONDS, RANGE_BYTES
+from replayhub.transfer.invariants import check_invariants
+from replayhub.transfer.planner import Planner
+from replayhub.transfer.state import MAX_FAILURE_COUNT
+
+SIZE = 40_000_000
+HUBS = Peer("a"), Peer("b"), Peer("c")
+RELAYS = Peer("site", weight=1), Peer("relay-1", weight=1), Peer("relay-2", weight=2)
+
+
+class Driver:
+    """Records the outstanding ranges of a planner, and checks its invariants."""
+
+    def __init__(self, node_name="site"):
+        self.planner, self.now = Planner(node_name), 0.0
+        self.outstanding, self.requests, self.results = {}, [], {}
+
+    def submit_events(self, *events, delay_seconds=0.0):
+        self.now += delay_seconds
+        for event in events:
+            self.outstanding.pop(getattr(event, "range_id", None), None)
+        instructions = self.planner.handle_events(self.now, events)
+        check_invariants(self.planner)
+        for instruction in instructions:
+            if isinstance(instruction, SendRequest):
+                self.requests.append(instruction)
+                self.outstanding |= {part.id: (instruction.peer, part) for part in instruction.ranges}
+            elif isinstance(instruction, CancelRange):
+                del self.outstanding[instruction.range_id]
+            elif isinstance(instruction, EndTransfer):
+                self.results[instruction.key] = instruction.version
+        return instructions
+
+    def list_ranges(self, peer=None):
+        return [part for name, part in self.outstanding.values() if peer in (None, name)]
+
+    def complete_ranges(self, peer=None, delay_seconds=0.01, size=SIZE):
+        events = [RangeCompleted(part.id, Version("etag", size)) for part in self.list_ranges(peer)]
+        return self.submit_events(*events, delay_seconds=delay_seconds)
+
+    def fail_ranges(self, failure, peer=None, delay_seconds=0.01):
+        events = [RangeFailed(part.id, failure) for part in self.list_ranges(peer)]
+        return self.submit_events(*events, delay_seconds=delay_seconds)
+
+
+def create_transfer(key="x", direction=Direction.DOWNLOAD, size=SIZE, priority=Priority.PREFETCH, **fields):
+    return AddTransfer(key, f"segment-{key}", direction, size, priority, **{"hubs": HUBS, **fields})
+
+
+def test_ranges_follow_the_priorities_and_their_changes():
+    driver = Driver()
+    driver.submit_events(*(create_transfer(priority.name, priority=priority) for priority in reversed(Priority)))
+    assert {part.key for part in driver.list_ranges()} == {"SAVE"}
+    driver.submit_events(CancelTransfer("SAVE"))
+    assert {part.key for part in driver.list_ranges()} == {"RESTORATION"}
+    driver.submit_events(SetPriority("MOVE", Priority.SAVE))
+    driver.complete_ranges()
+    assert {part.key for part in driver.list_ranges()} == {"MOVE"}
+
+
+@pytest.mark.parametrize("failure", [Failure.BUSY, Failure.PERMANENT])
+def test_refused_range_goes_to_the_next_hub_at_once(failure):
+    driver = Driver()
+    driver.submit_events(create_transfer())
+    offsets = [part[2:] for part in driver.list_ranges("a")]
+    driver.fail_ranges(failure)
+    assert [part[2:] for part in driver.list_ranges("b")] == offsets
+
+
+@pytest.mark.parametrize("direction", Direction)
+def test_interrupted_range_is_repeated_once_before_it_goes_to_the_next_hub(direction):
+    driver = Driver()
+    driver.submit_events(create_transfer(direction=direction))
+    driver.fail_ranges(Failure.INTERRUPTED)
+    assert driver.list_ranges("a") == driver.list_ranges() != []
+    driver.fail_ranges(Failure.INTERRUPTED)
+    assert driver.list_ranges("b") == driver.list_ranges() != []
+
+
+@pytest.mark.parametrize("direction", Direction)
+@pytest.mark.parametrize("winner", ["a", "b"])
+def test_timeout_races_one_range_and_only_a_lost_race_moves_the_others(direction, winner):
+    driver = Driver()
+    driver.submit_events(create_transfer(direction=direction))
+    driver.submit_events(delay_seconds=MIN_TIMEOUT_SECONDS)
+    assert [part[2:] for part in driver.list_ranges("b")] == [driver.list_ranges("a")[0][2:]]
+    driver.complete_ranges(winner)
+    assert driver.list_ranges(winner)
+    assert ("a" in driver.planner.list_suspects(direction)) == (winner == "b")
+    assert winner == "a" or not driver.list_ranges("a")
+
+
+def test_stall_of_the_own_link_repeats_one_range_for_each_hub_and_is_no_sample():
+    driver = Driver()
+    driver.submit_events(create_transfer())
+    for _ in range(100):
+        driver.submit_events(delay_seconds=1)
+    assert (len(driver.list_ranges("b")), len(driver.list_ranges("c"))) == (1, 1)
+    driver.fail_ranges(Failure.INTERRUPTED)
+    assert driver.planner.links[Direction.DOWNLOAD].get_timeout_seconds() == MIN_TIMEOUT_SECONDS
+
+
+def test_transfer_fails_when_every_hub_keeps_failing():
+    driver = Driver()
+    driver.submit_events(create_transfer(size=1000))
+    for _ in range(100):
+        driver.fail_ranges(Failure.INTERRUPTED, delay_seconds=0.1)
+    assert driver.results == {"x": None}
+    assert len(driver.requests) == MAX_FAILURE_COUNT * len(HUBS)
+
+
+def test_suspected_hub_supplies_the_whole_file_if_the_other_sender_fails():
+    driver, size = Driver(), 1_000_000
+    driver.submit_events(create_transfer(size=size, hubs=HUBS[:2]))
+    driver.submit_events(RangeFailed(driver.list_ranges()[0].id, Failure.BUSY))
+    while driver.outstanding:
+        driver.complete_ranges(size=size, delay_seconds=0.3)
+    assert {request.peer for request in driver.requests} == {"a", "b"}
+    driver.submit_events(FileVerified("x", is_correct=False))
+    [replacement] = {peer for peer, _ in driver.outstanding.values()}
+    driver.fail_ranges(Failure.PERMANENT)
+    assert driver.list_ranges(replacement) == [] and driver.list_ranges()[0].start == 0
+
+
+def test_directions_are_estimated_separately():
+    driver = Driver()
+    driver.submit_events(create_transfer("up", Direction.UPLOAD))
+    driver.complete_ranges(delay_seconds=30)
+    assert max(part.stop - part.start for part in driver.list_ranges()) < 100_000
+    driver.submit_events(CancelTransfer("up"), create_transfer("down"))
+    fresh = Driver()
+    fresh.submit_events(create_transfer("down"))
+    assert [part[1:] for part in driver.list_ranges()] == [part[1:] for part in fresh.list_ranges()]
+
+
+def test_growing_upload_sends_only_readable_bytes():
+    driver = Driver()
+    assert driver.submit_events(create_transfer(direction=Direction.UPLOAD, is_growing=True)) == []
+    driver.submit_events(RangeReadable("x", RANGE_BYTES, RANGE_BYTES + 65536))
+    assert [part[2:] for part in driver.list_ranges()] == [(RANGE_BYTES, RANGE_BYTES + 65536)]
+
+
+def test_small_upload_is_one_request():
+    driver = Driver()
+    driver.submit_events(create_transfer(direction=Direction.UPLOAD, size=400_000))
+    driver.complete_ranges()
+    assert (len(driver.requests), driver.results) == (1, {"x": Version("a", 400_000)})
+
+
+def test_small_files_that_arrive_singly_are_batched_once_the_connections_are_busy():
+    driver = Driver()
+    for index in range(200):
+        driver.submit_events(create_transfer(index, size=4000))
+    assert len(driver.requests) == MAX_REQUEST_COUNT
+    driver.complete_ranges(size=4000)
+    assert len(driver.list_ranges()) == 200 - MAX_REQUEST_COUNT
+    assert len(driver.requests) <= MAX_REQUEST_COUNT + 3
+
+
+def test_sites_agree_on_each_relay_and_a_relay_fetches_its_own_ranges_first():
+    size, owners = 200 * RANGE_BYTES, {}
+    for name in ("site", "other"):
+        driver = Driver(name)
+        driver.submit_events(create_transfer(size=size, relays=RELAYS))
+        while driver.outstanding:
+            driver.complete_ranges(delay_seconds=0.001, size=size)
+        peers = [("site" if request.is_relay_fill else request.peer, request.ranges[0]) for request in driver.requests]
+        owners[name] = {part.start // RANGE_BYTES: peer for peer, part in peers}
+        assert name == "other" or all(request.is_relay_fill for request in driver.requests[:10])
+    assert owners["site"] == owners["other"]
+    assert 80 < list(owners["site"].values()).count("relay-2") < 120
+
+
+@pytest.mark.parametrize("event", [create_transfer("x"), create_transfer("y", size=0)])
+def test_invalid_transfer_is_rejected(event):
+    driver = Driver()
+    driver.submit_events(create_transfer("x"))
+    with pytest.raises(ValueError, match="unused key and a positive size"):
+        driver.submit_events(event)
