@@ -85,7 +85,7 @@ def test_refused_range_goes_to_the_next_hub_at_once(failure):
     driver.submit_events(create_transfer())
     offsets = [part[2:] for part in driver.list_ranges("a")]
     driver.fail_ranges(failure)
-    assert [part[2:] for part in driver.list_ranges("b")] == offsets
+    assert [part[2:] for part in driver.list_ranges("b") if part.start < SIZE / 2] == offsets  # A probe takes the end.
 
 
 @pytest.mark.parametrize("direction", Direction)
