@@ -14,6 +14,7 @@ from benchmarks.scale.history import build_catalog, open_database
 from replayhub.catalog.catalog import Catalog
 from replayhub.concurrency import cancel_tasks
 from replayhub.errors import UnavailableError
+from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.delivery.sampling import SegmentSampler
 from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, SampleSegments
 
@@ -34,7 +35,7 @@ async def record_loop_stalls(durations: list[float]) -> None:
 
 async def measure_sampler(path: Path) -> None:
     async with open_database(path) as database:
-        sampler, stalls, adds = SegmentSampler(Catalog(database)), [0.0], None
+        sampler, stalls, adds = SegmentSampler(catalog := Catalog(database), GroupIndex(catalog)), [0.0], None
         initial_bytes, monitor = get_private_bytes(), asyncio.create_task(record_loop_stalls(stalls))
         while adds is None:
             with contextlib.suppress(UnavailableError):

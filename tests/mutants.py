@@ -202,7 +202,7 @@ MUTANTS = {
     "R15": Mutant(
         "A commit covers segments that were not yielded",
         "site/agents/sessions.py",
-        "request.unyielded_ids + unreceived_ids",
+        "unyielded_ids + unreceived_ids",
         "[]",
         "test_safety_rules.py::test_checkpoint_omits_segments_that_were_handed_but_not_yielded",
         "was never handed",

@@ -22,15 +22,18 @@ from replayhub.errors import (
 
 if TYPE_CHECKING:
     from replayhub.client.agent import Agent
+    from replayhub.client.publisher import Publisher
     from replayhub.client.reader import Reader
     from replayhub.client.receipts import Receipt
     from replayhub.client.replay_buffer import ReplayBuffer
     from replayhub.client.segments import Segment
+    from replayhub.transport.messages.agent import Backlog, Sample
 
 __all__ = [
     "Agent",
     "AgentFencedError",
     "AuthenticationError",
+    "Backlog",
     "ConfigurationError",
     "InvalidCheckpointError",
     "InvalidRequestError",
@@ -38,10 +41,12 @@ __all__ = [
     "LimitExceededError",
     "NotFoundError",
     "OutboxFullError",
+    "Publisher",
     "Reader",
     "Receipt",
     "ReplayBuffer",
     "ReplayHubError",
+    "Sample",
     "SchemaMismatchError",
     "Segment",
     "SegmentPrunedError",
@@ -52,9 +57,12 @@ __all__ = [
 # Imported on first use, so that nodes and most commands start without NumPy.
 _LAZY_MODULES = {
     "Agent": "client.agent",
+    "Backlog": "transport.messages.agent",
+    "Publisher": "client.publisher",
     "Reader": "client.reader",
     "Receipt": "client.receipts",
     "ReplayBuffer": "client.replay_buffer",
+    "Sample": "transport.messages.agent",
     "Segment": "client.segments",
 }
 

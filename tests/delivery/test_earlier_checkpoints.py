@@ -18,7 +18,7 @@ def test_earlier_checkpoint_covers_only_the_publications_before_the_upgrade(crea
     test_stored_data.install_fixture(network, tmp_path, expected["checkpoint"]["network"])
     network.start_nodes()
     producer = network.open_agent("producer")
-    later_ids = publish_saved(producer, task="kidney")
+    later_ids = publish_saved(producer, size_bytes=1234)
     live_ids = sorted({*expected["ids"].values(), *later_ids} - {expected["ids"]["pruned"]})
     network.sites[0].kill()
     network.sites[0].start()

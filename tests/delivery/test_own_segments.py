@@ -6,13 +6,6 @@ from replayhub.site.agents.own_segments import MAX_UNCHECKED_ID_COUNT
 from replayhub.transport.messages.agent import CreateCheckpoint, OpenAgent, Pull, ReportProgress
 from tests.harness import create_arrays, get_sorted_ids
 
-SITE_FAULTS = {
-    "none": lambda _world: None,
-    "restart": lambda world: (world.site.crash(), world.site.start()),
-    "rebuild": lambda world: world.rebuild_site(),
-    "rollback": lambda world: world.roll_back_site(),
-}
-
 
 def save_arrays(world, agent, arrays=None):
     (receipt := agent.publish(arrays or create_arrays(), "liver")).wait()
@@ -20,15 +13,9 @@ def save_arrays(world, agent, arrays=None):
     return receipt.segment_id
 
 
-@pytest.mark.parametrize("fault", SITE_FAULTS)
 @pytest.mark.parametrize("is_duplicate", [False, True])
-def test_learner_gets_exactly_the_publications_after_its_checkpoint(world, fault, is_duplicate):
-    def inject_fault():
-        SITE_FAULTS[fault](world)
-        world.advance_time(20)
-
+def test_learner_gets_exactly_the_publications_after_its_checkpoint(world, inject_site_fault, is_duplicate):
     agent, contents = world.open_agent(), [create_arrays() for _ in range(3)]
-    world.site.take_backup()
     if is_duplicate:
         for arrays in contents:
             world.open_agent("first").publish(arrays, "liver").wait()
@@ -36,14 +23,14 @@ def test_learner_gets_exactly_the_publications_after_its_checkpoint(world, fault
     checkpoint = agent.state_dict()
     later_ids = sorted(save_arrays(world, agent, arrays) for arrays in contents[1:])
     agent.state_dict()
-    inject_fault()
+    inject_site_fault()
     assert not list(agent.pull())
     agent.commit()
 
     agent = world.open_agent()
     assert not list(agent.pull())
     agent.load_state_dict(checkpoint)
-    inject_fault()
+    inject_site_fault()
     assert get_sorted_ids(agent.pull()) == later_ids
     agent.rewind()
     assert get_sorted_ids(agent.pull()) == sorted([covered_id, *later_ids])

@@ -19,7 +19,8 @@ from replayhub.node.links import HubLink
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.segment.encoding import encode_segment
 from replayhub.site.catalog.mirror import CatalogMirror
-from replayhub.site.delivery.prefetch import Job, Prefetcher
+from replayhub.site.delivery.prefetch import Prefetcher
+from replayhub.site.delivery.prefetch_queue import Job
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
 from replayhub.transport.messages.base import Upload

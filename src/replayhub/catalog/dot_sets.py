@@ -37,7 +37,10 @@ class PullFilter(NamedTuple):
         return cls(None if tasks is None else frozenset(tasks), None if sites is None else frozenset(sites))
 
     def matches(self, add: Add) -> bool:
-        return (self.tasks is None or add.task in self.tasks) and (self.sites is None or add.site in self.sites)
+        return self.matches_group(add.task, add.site)
+
+    def matches_group(self, task: str, site: str) -> bool:
+        return (self.tasks is None or task in self.tasks) and (self.sites is None or site in self.sites)
 
     def list_keys(self) -> list[str]:
         tasks, sites = ([""] if names is None else sorted(names) for names in self)
@@ -59,9 +62,16 @@ class DotSet:
     segment_ids: frozenset[str] = frozenset()
 
     def contains_any(self, positions: Iterable[int], task: str, site: str | None = None) -> bool:
-        keys = (task, _create_filter_key(task, site), _create_filter_key(None, site)) if self.by_task else ()
-        bitmaps = [self.any_task, *(self.by_task[key] for key in keys if key in self.by_task)]
+        bitmaps = self._list_bitmaps(task, site)
         return any(position in bitmap for position in positions for bitmap in bitmaps)
+
+    def select_absent(self, positions: BitMap64, task: str, site: str) -> BitMap64:
+        """Return those `positions` of adds with this `task` and `site` that are not in the set."""
+        return positions.difference(*self._list_bitmaps(task, site))
+
+    def _list_bitmaps(self, task: str, site: str | None) -> list[BitMap64]:
+        keys = (task, _create_filter_key(task, site), _create_filter_key(None, site)) if self.by_task else ()
+        return [self.any_task, *(self.by_task[key] for key in keys if key in self.by_task)]
 
     def contains_segment(self, adds: Mapping[int, Add]) -> bool:
         """Return whether any add of one segment is a member. Different sites may have published it."""

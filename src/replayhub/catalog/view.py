@@ -184,6 +184,12 @@ class CatalogView:
         """Like `read_adds` for sorted `positions`, without the further adds of a segment that has several."""
         span = range(positions[0], positions[-1] + 1)
         adds = self.read_adds(span if len(span) == len(positions) else positions)
+        return self.select_listed_adds(adds, span, matches)
+
+    def select_listed_adds(
+        self, adds: dict[int, Add], span: range, matches: Callable[[Add], bool] = lambda _add: True
+    ) -> dict[int, Add]:
+        """Return the matching `adds`, which lie in `span`, without the further adds of a segment that has several."""
         adds = {position: add for position, add in adds.items() if matches(add)}
         unattributed = {position for position, add in adds.items() if not is_publisher(add.site, add.agent)}
         for position in rows.find_duplicates(self.database, span) & adds.keys() | unattributed:

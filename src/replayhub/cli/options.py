@@ -62,6 +62,7 @@ FILE = click.Path(dir_okay=False, path_type=Path)
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 ADDRESS = ParsedType("host:port", validate_address)
 TIME = ParsedType("time", parse_timestamp)
+DURATION = ParsedType("duration", parse_duration)
 TIMEOUT = ParsedType("duration", _parse_timeout)
 REASON = ParsedType("text", _parse_reason)
 

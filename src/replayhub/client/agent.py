@@ -6,15 +6,20 @@ import os
 import secrets
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
-from pathlib import Path
 from typing import Any, NoReturn, Self
 
 import msgspec
 
-from replayhub.client.arguments import normalize_tasks, validate_count
-from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, validate_timeout
+from replayhub.client.arguments import (
+    normalize_sites,
+    normalize_start,
+    normalize_tasks,
+    validate_count,
+    validate_kit_path,
+)
+from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, NodeConnection, validate_timeout
 from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
-from replayhub.client.pull import PullIterator
+from replayhub.client.pull import PullIterator, PullOptions
 from replayhub.client.reader import Reader
 from replayhub.client.receipts import Receipt, UnconfirmedSegments, publish_segment
 from replayhub.client.session import ClientSession
@@ -22,16 +27,15 @@ from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import (
     InvalidCheckpointError,
     InvalidRequestError,
-    UnavailableError,
-    WaitTimeoutError,
 )
 from replayhub.names import validate_name, validate_segment_id
 from replayhub.transport.messages.agent import (
-    MAX_START_COUNT,
+    Backlog,
     Checkpoint,
     CreateCheckpoint,
-    Flush,
+    GetBacklog,
     GetInitialCheckpoint,
+    PullOrder,
     RejectSegment,
     Start,
 )
@@ -43,14 +47,20 @@ logger = logging.getLogger(__name__)
 DEFAULT_PULL_TIMEOUT_SECONDS = 10.0
 
 
+def has_cursor(connection: NodeConnection, agent_name: str) -> bool:
+    status = connection.call(GetStatus())
+    assert isinstance(status, SiteStatus)
+    return any(agent.name == agent_name for agent in status.agents)
+
+
 class Agent:
     """A named learner at one site. Opening a name fences any other process that has it open.
 
     Args:
         name: Identifies the agent's cursor at its site.
         kit: The path of the site's `agent.toml`.
-        start: What a new name learns: "all" (the default), only what is listed from "now", or the newest N segments of
-            each task. An existing name resumes from its cursor, unless `rewind` is called.
+        start: What a new name learns: "all" (the default), only what is listed from "now", or also the newest N
+            segments of each task, or a `Sample` of the history. An existing name resumes, unless `rewind` is called.
         auto_commit: Commit whenever a pull is exhausted, and on a close without an exception.
         timeout: For how many seconds a call retries while the site node is unavailable or its outbox is full.
     """
@@ -65,25 +75,16 @@ class Agent:
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self.name = validate_name(name, "agent")
-        if not (start is None or (isinstance(start, str) and start in ("all", "now"))):
-            start = validate_count(start, 'start, unless it is "all" or "now",', maximum=MAX_START_COUNT)
-        if not isinstance(kit, str | os.PathLike):
-            raise InvalidRequestError(f"kit must be the path of an agent.toml, not {kit!r}.")
-        self._kit_path = Path(kit).expanduser().absolute()
+        self._start = normalize_start(start)
+        self._kit_path = validate_kit_path(kit)
         self._connection = replace(NodeConnection.from_agent_kit(kit, timeout), logs_retries=True)
         self.site = next(iter(self._connection.channel.kit.urls))
-        self._start: Start = "all" if start is None else start
         self._session = ClientSession(self.name, self._start, secrets.token_hex)
         self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)
         self._unconfirmed = UnconfirmedSegments(self._connection)
-        if start is not None and self._has_cursor():
+        if start is not None and has_cursor(self._connection, name):
             logger.warning("Agent %s resumes from its existing cursor. Call rewind() to apply start=%r.", name, start)
         self._channel.open_session()
-
-    def _has_cursor(self) -> bool:
-        status = self._connection.call(GetStatus())
-        assert isinstance(status, SiteStatus)
-        return any(agent.name == self.name for agent in status.agents)
 
     def __enter__(self) -> Self:
         return self
@@ -113,30 +114,71 @@ class Agent:
 
     def flush(self, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> None:
         """Wait until everything published under this name is saved or pruned. Raise TimeoutError otherwise."""
-        deadline, receipts = Deadline(timeout), self._unconfirmed.list_receipts()
-        try:
-            while queued_count := (
-                self._connection.call(Flush(self.name, deadline.poll_seconds), deadline)
-                or self._unconfirmed.count_queued(receipts, deadline)  # A lost outbox is empty too.
-            ):
-                if not deadline.remaining_seconds:
-                    raise WaitTimeoutError(f"{queued_count} segments were not saved within {timeout:g} s.")
-        except UnavailableError as error:
-            raise WaitTimeoutError(f"The site did not confirm the flush within {timeout:g} s. {error}") from error
+        self._unconfirmed.flush(timeout, self.name)
 
     def pull(
         self,
         limit: int | None = None,
         tasks: str | Iterable[str] | None = None,
         timeout: float = DEFAULT_PULL_TIMEOUT_SECONDS,
+        *,
+        max_seconds: float | None = None,
+        order: PullOrder = "oldest",
+        sites: str | Iterable[str] | None = None,
+        wait_seconds: float = 0.0,
     ) -> PullIterator:
         """Iterate over the listed segments that this agent has neither learned from nor published.
 
-        The iteration ends after `limit` segments, after those listed at its start, or after `timeout` seconds without
-        progress. Starting another pull ends this one; nothing is lost.
+        The iteration ends after those listed at its start. Starting another pull ends this one; nothing is lost.
+
+        Args:
+            limit: Yield at most this many segments.
+            tasks: Yield only these tasks.
+            timeout: End after this many seconds without progress.
+            max_seconds: End at the first request for a segment after this time, the learner's own time included.
+            order: Whether the "oldest" or the "newest" segments of each task and site come first.
+            sites: Yield only what these sites have published.
+            wait_seconds: If there is no such segment, wait this long for a first one.
         """
-        max_count = math.inf if limit is None else validate_count(limit, "limit")
-        return PullIterator(self._channel, max_count, normalize_tasks(tasks), validate_timeout(timeout))
+        if not isinstance(order, str) or order not in ("oldest", "newest"):
+            raise InvalidRequestError(f'order must be "oldest" or "newest", not {order!r:.100}.')
+        options = PullOptions(
+            math.inf if limit is None else validate_count(limit, "limit"),
+            normalize_tasks(tasks),
+            normalize_sites(sites),
+            order,
+            validate_timeout(timeout),
+            math.inf if max_seconds is None else validate_timeout(max_seconds, "max_seconds"),
+            validate_timeout(wait_seconds, "wait_seconds"),
+        )
+        return PullIterator(self._channel, options)
+
+    def get_backlog(
+        self, *, tasks: str | Iterable[str] | None = None, sites: str | Iterable[str] | None = None
+    ) -> Backlog:
+        """Return the `count`, `size` and `age_seconds` of the segments that a pull would yield now."""
+        names = {"tasks": normalize_tasks(tasks), "sites": normalize_sites(sites)}
+        return self._channel.call(lambda: msgspec.structs.replace(self._session.describe_progress(GetBacklog), **names))
+
+    def skip_backlog(
+        self,
+        keep_newest: int = 0,
+        *,
+        tasks: str | Iterable[str] | None = None,
+        sites: str | Iterable[str] | None = None,
+    ) -> int:
+        """Give up the unlearned segments, except the newest `keep_newest` of each task and site. Return how many.
+
+        They count as yielded, so the next checkpoint or commit covers them. This ends an open pull.
+        """
+        keep_newest = validate_count(keep_newest, "keep_newest", maximum=2**63 - 1)
+        task_names, site_names = normalize_tasks(tasks), normalize_sites(sites)
+        with self._channel.hold_session():
+            self._session.pull_number += 1
+            self._session.return_unyielded()
+            result = self._channel.call(lambda: self._session.create_skip(keep_newest, task_names, site_names))
+            self._session.complete_checkpoint(result.checkpoint)
+        return result.count
 
     def commit(self) -> None:
         """Mark everything that was yielded or published as learned, durably."""

@@ -1,23 +1,49 @@
 """Validates the arguments that `Agent`, `Reader` and `ReplayBuffer` have in common."""
 
 import contextlib
+import os
 from collections.abc import Iterable
 from operator import index
+from pathlib import Path
 from typing import SupportsIndex, cast
 
 from replayhub.errors import InvalidRequestError
 from replayhub.names import validate_name
+from replayhub.transport.messages.agent import MAX_START_COUNT, Sample, Start
 from replayhub.transport.messages.reader import BalanceField
 
 DEFAULT_BALANCE = ("task", "site")
 
 
 def normalize_tasks(tasks: str | Iterable[str] | None) -> list[str] | None:
-    if tasks is None:
+    return _normalize_names(tasks, "task")
+
+
+def normalize_sites(sites: str | Iterable[str] | None) -> list[str] | None:
+    return _normalize_names(sites, "site")
+
+
+def _normalize_names(names: str | Iterable[str] | None, kind: str) -> list[str] | None:
+    if names is None:
         return None
-    if not isinstance(tasks, Iterable):
-        raise InvalidRequestError(f"tasks must be a task name or an iterable of them, not {tasks!r}.")
-    return sorted({validate_name(task, "task") for task in ([tasks] if isinstance(tasks, str) else tasks)})
+    if not isinstance(names, Iterable):
+        raise InvalidRequestError(f"{kind}s must be a {kind} name or an iterable of them, not {names!r}.")
+    return sorted({validate_name(name, kind) for name in ([names] if isinstance(names, str) else names)})
+
+
+def validate_kit_path(kit: str | os.PathLike[str]) -> Path:
+    if not isinstance(kit, str | os.PathLike):
+        raise InvalidRequestError(f"kit must be the path of an agent.toml, not {kit!r}.")
+    return Path(kit).expanduser().absolute()
+
+
+def normalize_start(start: Start | None) -> Start:
+    if isinstance(start, Sample):
+        seed = None if start.seed is None else validate_count(start.seed, "seed", maximum=2**63 - 1)
+        return Sample(validate_count(start.max_bytes, "max_bytes", maximum=2**63 - 1), seed)
+    if start is None or (isinstance(start, str) and start in ("all", "now")):
+        return start or "all"
+    return validate_count(start, 'start, unless it is a Sample, "all" or "now",', maximum=MAX_START_COUNT)
 
 
 def normalize_segment_ids(segment_ids: str | Iterable[str]) -> set[str]:

@@ -45,11 +45,11 @@ class Deadline:
         return min(self.remaining_seconds, MAX_POLL_SECONDS)
 
 
-def validate_timeout(timeout: object) -> float:
+def validate_timeout(timeout: object, name: str = "timeout") -> float:
     with contextlib.suppress(OverflowError):
         if isinstance(timeout, numbers.Real) and float(timeout) >= 0:
             return float(timeout)
-    raise InvalidRequestError(f"timeout must be a non-negative number of seconds, not {timeout!r:.100}.")
+    raise InvalidRequestError(f"{name} must be a non-negative number of seconds, not {timeout!r:.100}.")
 
 
 def clamp_socket_timeout(timeout_seconds: float, min_seconds: float = 1.0) -> float:

@@ -10,7 +10,7 @@ from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeC
 from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import ConfigurationError, NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.segment.encoding import encode_segment
-from replayhub.transport.messages.agent import GetReceipts, PublicationStatus
+from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Upload
 
 ReceiptStatus = Literal["queued", "saved", "pruned"]
@@ -43,17 +43,31 @@ class UnconfirmedSegments:
         self._receipts: dict[str, Receipt] = {}  # The latest one by segment ID. Its upload saves the earlier ones too.
         self._compaction_count = MAX_BATCH_ID_COUNT
 
-    def list_receipts(self) -> list["Receipt"]:
+    def _list_receipts(self) -> list["Receipt"]:
         return list(self._receipts.values())
 
     def add_receipt(self, receipt: "Receipt") -> None:
         self._receipts[receipt.segment_id] = receipt
         if len(self._receipts) >= self._compaction_count:  # Bounds the memory of a process that never flushes.
             with contextlib.suppress(UnavailableError):
-                self._remove_confirmed(self.list_receipts(), Deadline(0))
+                self._remove_confirmed(self._list_receipts(), Deadline(0))
             self._compaction_count = MAX_BATCH_ID_COUNT + 2 * len(self._receipts)
 
-    def count_queued(self, receipts: list["Receipt"], deadline: Deadline) -> int:
+    def flush(self, timeout_seconds: float, agent_name: str | None = None) -> None:
+        """Wait until the segments so far are saved or pruned, and any others that were published under `agent_name`."""
+        deadline, receipts = Deadline(timeout_seconds), self._list_receipts()
+        try:
+            while queued_count := (
+                (agent_name and self._connection.call(Flush(agent_name, deadline.poll_seconds), deadline))
+                or self._count_queued(receipts, deadline)  # A lost outbox is empty too.
+            ):
+                if not deadline.remaining_seconds:
+                    raise WaitTimeoutError(f"{queued_count} segments were not saved within {timeout_seconds:g} s.")
+        except UnavailableError as error:
+            message = f"The site did not confirm the flush within {timeout_seconds:g} s. {error}"
+            raise WaitTimeoutError(message) from error
+
+    def _count_queued(self, receipts: list["Receipt"], deadline: Deadline) -> int:
         """Return how many of `receipts` are queued. Raise NotFoundError, once, for those that are lost."""
         statuses = self._remove_confirmed(receipts, deadline)
         if lost_receipts := [receipt for receipt, status in statuses.items() if status == "unknown"]:

@@ -32,6 +32,7 @@ class Segment:
         self.agent = entry.agent
         self.size = entry.size
         self.row_count = entry.row_count
+        self.time = entry.time  # When it was first saved, in Unix seconds.
         self.redelivered = redelivered
         self.data = data.toreadonly()  # The safetensors file whose BLAKE3 hash is `id`.
         self.arrival_time = entry.time if is_pulled else None  # Its age in a `ReplayBuffer`. A replayed one is new.

@@ -10,6 +10,7 @@ from replayhub.transport.messages.agent import (
     Commit,
     CreateCheckpoint,
     Delivery,
+    GetBacklog,
     OpenAgent,
     OpenedCheckpoint,
     OpenNumber,
@@ -17,13 +18,14 @@ from replayhub.transport.messages.agent import (
     PullBatch,
     RejectResult,
     ReportProgress,
+    SkipBacklog,
     Start,
 )
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT
 from replayhub.transport.messages.status import MAX_REJECTION_COUNT
 from replayhub.transport.messages.sync import DiskVersion
 
-ProgressRequest = TypeVar("ProgressRequest", Commit, CreateCheckpoint)
+ProgressRequest = TypeVar("ProgressRequest", Commit, CreateCheckpoint, GetBacklog)
 
 
 class ClientSession:
@@ -41,6 +43,8 @@ class ClientSession:
         # Published, and not reported yet. Any thread may add to it, so that no pull delays a publication.
         self.published_ids: dict[str, None] = {}
         self._reported_ids: list[str] = []  # Published and reported since `committed` and `yielded`.
+        self._returned_ids: list[str] = []  # Taken from `unyielded`, and not reported yet.
+        self._unseen_ids: dict[str, None] = {}  # The latest that were returned without `redelivered`.
         self._unloaded_ids: set[str] = set()  # Those of `published_ids` that precede the pending load.
         self.witnessed_disk: DiskVersion | None = None
         self.pull_number = 0
@@ -79,7 +83,7 @@ class ClientSession:
     def complete_open(self, request: OpenAgent, committed: OpenedCheckpoint) -> None:
         self.witnessed_disk, self._open_number = committed.disk, committed.number
         self.unyielded.clear()
-        self._reported_ids = []
+        self._reported_ids, self._returned_ids = [], []
         for segment_id in list(self._unloaded_ids):
             self.published_ids.pop(segment_id, None)
         self.uncommitted_ids = deque(request.yielded_ids, maxlen=MAX_BATCH_ID_COUNT)
@@ -115,15 +119,29 @@ class ClientSession:
 
     def receive_batch(self, batch: PullBatch) -> None:
         self.witnessed_disk = batch.disk
+        for (
+            delivery
+        ) in batch.deliveries:  # R14: it was unseen when this process returned it, and no other has the name.
+            delivery.redelivered &= delivery.segment.id not in self._unseen_ids
         # No call separates the two assignments, so a KeyboardInterrupt cannot cause a received batch to be repeated.
         self.unyielded |= {delivery.segment.id: delivery for delivery in batch.deliveries}
         self._batch_number = batch.next_batch_number
 
     def mark_yielded(self, segment_id: str) -> None:
         """Returning the delivery to `unyielded` undoes this, even though `uncommitted_ids` still has its ID."""
+        self._unseen_ids.pop(segment_id, None)
         del self.unyielded[segment_id]
         self.uncommitted_ids.append(segment_id)
         self.uncovered_count += 1
+
+    def return_unyielded(self) -> None:
+        """Let the site deliver the unyielded deliveries again, in the order of a later pull."""
+        unseen_ids = [*self._unseen_ids, *(key for key, item in self.unyielded.items() if not item.redelivered)]
+        self._unseen_ids = dict.fromkeys(unseen_ids[-MAX_BATCH_ID_COUNT:])
+        yielded_ids = deque((key for key in self.uncommitted_ids if key not in self.unyielded), MAX_BATCH_ID_COUNT)
+        returned_ids = [*self._returned_ids, *self.unyielded]
+        # No call separates these assignments, so a KeyboardInterrupt cannot cause both a return and a yield.
+        self._returned_ids, self.uncommitted_ids, self.unyielded = returned_ids, yielded_ids, {}
 
     def mark_published(self, segment_id: str) -> None:
         """Call before the upload, whose outcome may stay unknown. The segment counts as yielded."""
@@ -133,9 +151,11 @@ class ClientSession:
     def create_report(self) -> ReportProgress | None:
         """Return what must precede the next pull, checkpoint or commit, if anything."""
         published_ids = list(self.published_ids)[:MAX_BATCH_ID_COUNT]
-        return ReportProgress(self.agent_name, self.id, self._batch_number, published_ids) if published_ids else None
+        report = ReportProgress(self.agent_name, self.id, self._batch_number, published_ids, self._returned_ids)
+        return report if published_ids or self._returned_ids else None
 
     def complete_report(self, report: ReportProgress) -> None:
+        self._returned_ids = []
         self._reported_ids += report.published_ids
         for segment_id in report.published_ids:
             self.unyielded.pop(segment_id, None)
@@ -155,6 +175,10 @@ class ClientSession:
         self._rejected_ids[segment_id] = None
         if len(self._rejected_ids) > MAX_REJECTION_COUNT:
             del self._rejected_ids[next(iter(self._rejected_ids))]
+
+    def create_skip(self, keep_newest: int, tasks: list[str] | None, sites: list[str] | None) -> SkipBacklog:
+        """Call `return_unyielded` first."""
+        return SkipBacklog(self.agent_name, self.id, self._batch_number, self.pull_number, keep_newest, tasks, sites)
 
     def describe_progress(self, request_type: type[ProgressRequest]) -> ProgressRequest:
         return request_type(self.agent_name, self.id, self._batch_number, list(self.unyielded))

@@ -21,15 +21,18 @@ from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import Cursor, CursorStore
 from replayhub.site.agents.own_segments import OwnSegments
 from replayhub.site.agents.sessions import Sessions
+from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.catalog.imported_adds import ImportedAdds
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.delivery import prefetch
+from replayhub.site.delivery.backlog import Backlogs
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.prune_feed import list_prunes
 from replayhub.site.delivery.pull_requests import Deliverer
 from replayhub.site.delivery.reader_requests import ReaderRequests
 from replayhub.site.delivery.reupload import Reuploader
+from replayhub.site.delivery.sampling import SegmentSampler
 from replayhub.site.delivery.segment_reads import SegmentReads
 from replayhub.site.outbox import discards, monitor
 from replayhub.site.outbox.export_policy import ExportPolicy
@@ -86,13 +89,17 @@ class Site(Node):
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.outbox_monitor = monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
+        self.group_index = index = GroupIndex(self.catalog)
         own_segments = OwnSegments(self.name, self.catalog, self.cursors, self.outbox.find_published)
-        self.sessions = Sessions(self, self.cursors, own_segments, self.mirror, options.network_id)
+        self.sessions = Sessions(self, self.cursors, own_segments, index, self.mirror, options.network_id)
         self._needs = needs = AgentDemand(self.catalog, self.cursors.by_agent, own_segments)
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
         self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments)
+        self._backlogs = Backlogs(
+            environment, self.catalog, index, self.cursors, self.sessions, needs, self.deliverer.end_pull
+        )
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)
         self.cache.may_be_last_copy = self._may_lack_replicas
@@ -118,8 +125,9 @@ class Site(Node):
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
+        sampler = SegmentSampler(self.catalog, self.group_index)
         reader_requests = ReaderRequests(
-            self, self.outbox, self.cursors, self.lost_segments, self._needs, self.reporter.abandoned
+            self, self.outbox, self.cursors, self.lost_segments, self._needs, self.reporter.abandoned, sampler
         )
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
@@ -129,6 +137,8 @@ class Site(Node):
             agent.OpenAgent: self._create_offline_route(self.sessions.handle_open),
             agent.Pull: self._create_offline_route(self.deliverer.handle_pull),
             agent.ReportProgress: self._create_offline_route(self.deliverer.handle_report_progress),
+            agent.GetBacklog: self._create_offline_route(self._backlogs.handle_get),
+            agent.SkipBacklog: self._create_offline_route(self._backlogs.handle_skip),
             agent.CountPending: self._create_offline_route(self.deliverer.handle_count_pending),
             agent.CreateCheckpoint: self._create_offline_route(self.sessions.handle_create_checkpoint),
             agent.Commit: self._create_offline_route(self.sessions.handle_commit),

@@ -2,8 +2,6 @@
 
 import base64
 import contextlib
-import heapq
-from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 from typing import Any
@@ -30,6 +28,7 @@ from replayhub.site.agents.cursors import (
     is_displaced,
     shorten_session_id,
 )
+from replayhub.site.agents.initial_segments import select_skipped
 from replayhub.site.agents.own_segments import OwnSegments
 from replayhub.site.agents.rejections import (
     drop_pruned_rejections,
@@ -37,11 +36,13 @@ from replayhub.site.agents.rejections import (
     merge_rejected_ids,
     merge_rejections,
 )
+from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.transport.messages.agent import (
     Checkpoint,
     Commit,
     CreateCheckpoint,
+    GetBacklog,
     GetDiskGeneration,
     GetInitialCheckpoint,
     OpenAgent,
@@ -51,6 +52,7 @@ from replayhub.transport.messages.agent import (
     RejectSegment,
     ReportProgress,
     SessionRequest,
+    SkipBacklog,
     Start,
 )
 from replayhub.transport.messages.base import Empty
@@ -61,19 +63,26 @@ from replayhub.transport.service import Principal
 CHECKPOINT_VERSION = 2  # Version 1 implies the agent's own segments.
 # Keys of `DotSet.by_task` that match no task or site, so their positions are not members. 0.1.0 refuses them.
 REJECTED_KEY_PREFIX = "//rejected/"  # In a checkpoint. The `creation_id` of the rejecting agent follows it.
-SKIPPED_KEY = "//skipped"  # What `start` has skipped, in an initial checkpoint and in `handed`.
+SKIPPED_KEY = "//skipped"  # What was skipped instead of handed, in an initial checkpoint and in `handed`.
 REPEATED_KEY = "//repeated"  # In version 1: own segments that another agent had published first.
 PROVISIONAL_PREFIX = "provisional:"  # Of a cursor from an unchecked disk. A reopen prefers the site's cursor to it.
 
 
 class Sessions:
     def __init__(
-        self, node: Node, cursors: CursorStore, own_segments: OwnSegments, mirror: CatalogMirror, network_id: str
+        self,
+        node: Node,
+        cursors: CursorStore,
+        own_segments: OwnSegments,
+        index: GroupIndex,
+        mirror: CatalogMirror,
+        network_id: str,
     ) -> None:
         self._node = node
         self._catalog = node.catalog
         self._cursors = cursors
         self._own_segments = own_segments
+        self._index = index
         self._mirror = mirror
         self._network_id = network_id
         self._uncovered_cursors: dict[str, list[str]] = {}  # The latest two of each agent, as one open has two.
@@ -86,7 +95,9 @@ class Sessions:
         cursor = self._cursors.get_or_create(request.agent)
         self._check_not_fenced(cursor, request.session)
         session = cursor.session if cursor.session and cursor.session.id == request.session else None
-        if session and isinstance(request, Pull | Commit | CreateCheckpoint | ReportProgress):
+        if session and isinstance(
+            request, Pull | Commit | CreateCheckpoint | ReportProgress | GetBacklog | SkipBacklog
+        ):
             if request.batch_number < max(1, session.batch_number):
                 raise ConflictError(f"batch_number is {request.batch_number}; expected {session.batch_number + 1}.")
             if request.batch_number > session.batch_number + 1:
@@ -279,50 +290,68 @@ class Sessions:
         if not self._mirror.has_caught_up:
             raise UnavailableError(f"{self._node.name} must mirror the catalog before it can apply start={start!r}.")
         self._node.check_ready()
-        skipped = self._catalog.add_positions.copy()
         if start == "now":
-            return DotSet(skipped, {SKIPPED_KEY: skipped})
-        newest: defaultdict[str, list[tuple[float, bytes]]] = defaultdict(list)
-        async for adds in self._catalog.iterate_pages():
-            for add in adds:
-                push = heapq.heappush if len(newest[add.task]) < start else heapq.heappushpop
-                push(newest[add.task], (add.time, add.digest))
-        skipped -= self._find_positions([digest.hex() for heap in newest.values() for _, digest in heap])
+            skipped = self._catalog.add_positions.copy()
+        else:
+            skipped = await select_skipped(self._catalog, self._index, start, self._node.environment.random)
         return DotSet(skipped, {SKIPPED_KEY: skipped})
 
     async def handle_create_checkpoint(self, _principal: Principal, request: CreateCheckpoint) -> Checkpoint:
         if self._is_provisional(self.get_session(request)[0]):
             self._node.check_ready()
-        return self._export_checkpoint(request.agent, self._get_learned(request))
+        return self._export_checkpoint(request.agent, self.get_learned(request))
 
     async def handle_commit(self, _principal: Principal, request: Commit) -> Checkpoint:
         async with self._cursors.locks.hold(request.agent):
-            learned, cursor = self._get_learned(request), self._cursors.by_agent[request.agent]
+            learned, cursor = self.get_learned(request), self._cursors.by_agent[request.agent]
             if learned != cursor.committed:
                 await self._cursors.save([cursor.with_committed(learned, request.session)])
             # R15: `learned` is durable: it was just stored, or equals a `committed` that was stored before.
             return self._export_committed(replace(cursor, committed=learned))
 
-    def _get_learned(self, request: Commit | CreateCheckpoint) -> DotSet:
+    def get_learned(self, request: Commit | CreateCheckpoint | GetBacklog | SkipBacklog) -> DotSet:
         """R15: what this session was handed, except what the process did not receive or has not yielded."""
         cursor, session = self.get_session(request)
         unreceived_ids = list(session.batch) if session.batch_number == request.batch_number else []
-        unlearned = self._find_positions(request.unyielded_ids + unreceived_ids, must_exist=True)
+        unyielded_ids = [] if isinstance(request, SkipBacklog) else request.unyielded_ids
+        unlearned = self._find_positions(unyielded_ids + unreceived_ids, must_exist=True)
         learned = cursor.committed | cursor.delivered.without_positions(unlearned)
         return self._own_segments.resolve_ids(request.agent, learned)
 
     async def apply_progress(self, request: ReportProgress) -> None:
         """R15: publishing a segment counts as yielding it. The caller holds the lock of the cursor."""
         cursor, session = self.get_session(request)
+        # If the batch `batch_number` exists, this may be a delayed copy of a request that preceded it.
+        later_ids = session.batch if session.batch_number == request.batch_number else {}
+        returned = self._find_positions([key for key in request.returned_ids if key not in later_ids], must_exist=True)
+        delivered = cursor.committed | cursor.delivered.without_positions(returned)
         published = DotSet(segment_ids=frozenset(request.published_ids))
         batch = {key: flag for key, flag in session.batch.items() if key not in published.segment_ids}
         cursor = replace(
             cursor,
             handed=self._own_segments.resolve_ids(request.agent, cursor.handed | published),
-            delivered=self._own_segments.resolve_ids(request.agent, cursor.delivered | published),
+            delivered=self._own_segments.resolve_ids(request.agent, delivered | published),
             session=structs.replace(session, batch=batch),
         )
         await self._cursors.save([cursor])
+
+    async def apply_skip(self, request: SkipBacklog, passed: DotSet, skipped: BitMap64) -> Checkpoint:
+        """Count `passed` as yielded, of which the adds `skipped` were unlearned. The caller holds the cursor's lock."""
+        cursor, session = self.get_session(request)
+        if self._is_provisional(cursor):
+            self._node.check_ready()
+        batch_adds = self._catalog.look_up(session.batch).adds
+        batch = {
+            key: flag for key, flag in session.batch.items() if not passed.contains_segment(batch_adds.get(key, {}))
+        }
+        cursor = replace(
+            cursor,
+            handed=cursor.handed | DotSet(by_task={SKIPPED_KEY: skipped}),  # R14: after a load, they come as unseen.
+            delivered=cursor.delivered | passed,
+            session=structs.replace(session, batch=batch),
+        )
+        await self._cursors.save([cursor])
+        return self._export_checkpoint(request.agent, self.get_learned(request))
 
     async def handle_reject(self, _principal: Principal, request: RejectSegment) -> Empty:
         async with self._cursors.locks.hold(request.agent):

@@ -23,6 +23,7 @@ class _RecentPulls:
     order: PullOrder = "oldest"
     is_skipping: bool = False
     include_own: bool = False
+    is_timed: bool = False  # Its latest pull had `max_seconds`.
     unread_ids: set[str] = field(default_factory=set)  # Handed in the latest batch, and not opened yet.
 
     def list_filters(self) -> list[PullFilter]:
@@ -42,7 +43,9 @@ class AgentDemand:
         times.pop(pull_filter, None)
         times[pull_filter] = get_time()
         times = dict(list(times.items())[-MAX_FILTER_COUNT:])
-        self._pulls[request.agent] = _RecentPulls(times, request.order, is_skipping, request.include_own)
+        self._pulls[request.agent] = _RecentPulls(
+            times, request.order, is_skipping, request.include_own, request.max_seconds is not None
+        )
 
     def record_batch(self, agent_name: str, segment_ids: Iterable[str]) -> None:
         if pulls := self._pulls.get(agent_name):
@@ -83,8 +86,14 @@ class AgentDemand:
                 }
         return set()
 
-    def has_skipping_agent(self) -> bool:
-        return any(pulls.is_skipping for pulls in self._get_active_pulls().values())
+    def is_prefetch_wasted(self) -> bool:
+        """Return whether agents take only some of the newest segments, and can wait for their downloads."""
+        skipping = [pulls for pulls in self._get_active_pulls().values() if pulls.is_skipping]
+        return bool(skipping) and not any(pulls.is_timed for pulls in skipping)
+
+    def is_requested(self, add: Add) -> bool:
+        """Return whether the filter of a recent pull matches `add`."""
+        return any(item.matches(add) for pulls in self._pulls.values() for item in pulls.list_filters())
 
     def get_prefetch_order(self) -> PullOrder:
         return "newest" if {pulls.order for pulls in self._get_active_pulls().values()} == {"newest"} else "oldest"

@@ -26,8 +26,15 @@ class FairQueue(Generic[T]):
         self._groups.setdefault(task, {}).setdefault(site, deque(maxlen=self._max_group_length)).append(item)
 
     def pop(self, *, newest: bool = False) -> T:
-        sites = self._groups.pop(task := next(iter(self._groups)))
-        items = sites.pop(site := next(iter(sites)))
+        task = next(iter(self._groups))
+        return self.pop_group(task, next(iter(self._groups[task])), newest=newest)
+
+    def list_first_items(self) -> list[T]:
+        return [items[0] for sites in self._groups.values() for items in sites.values()]
+
+    def pop_group(self, task: str, site: str, *, newest: bool = False) -> T:
+        sites = self._groups.pop(task)
+        items = sites.pop(site)
         item = items.pop() if newest else items.popleft()
         if items:
             sites[site] = items

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import math
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add
@@ -15,7 +14,7 @@ from replayhub.node.progress import SLOW_TRANSFER_SECONDS
 from replayhub.site.agents.cursors import CursorStore
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.delivery.demand import AgentDemand
-from replayhub.site.delivery.fair_queue import FairQueue
+from replayhub.site.delivery.prefetch_queue import Job, PrefetchQueue
 from replayhub.site.outbox.queue import Outbox
 
 logger = logging.getLogger(__name__)
@@ -23,18 +22,11 @@ logger = logging.getLogger(__name__)
 DEMAND_CONCURRENCY = 4
 RETRY_CONCURRENCY = DEMAND_CONCURRENCY - 1  # Retries that wait for a timeout leave a worker for the other segments.
 PREFETCH_CONCURRENCY = 3  # More would delay the oldest segment, which a round needs first.
-MAX_GROUP_LENGTH = 1024
 SCAN_BATCH_SIZE = 1024
 RESUME_COUNT_PER_STREAM = 256
 PREFETCH_ATTEMPT_COUNT = 4
 RETRY_SECONDS = 0.5
 OWN_UPLOAD_WAIT_SECONDS = 2.0
-
-
-class Job(NamedTuple):
-    position: int
-    add: Add
-    attempt_count: int = 0
 
 
 class Prefetcher:
@@ -52,7 +44,7 @@ class Prefetcher:
         self.deferred_positions = BitMap64()  # Those that failed in the present pass over `failed_positions`.
         self.is_lost: Callable[[str], bool] = lambda _segment_id: False
         self.download_ended = Signal()
-        self.queue: FairQueue[Job] = FairQueue(MAX_GROUP_LENGTH)
+        self.queue = PrefetchQueue(needs.is_requested)
         self._node = node
         self._catalog = node.catalog
         self._cursors = cursors
@@ -87,7 +79,7 @@ class Prefetcher:
             await catalog.changed.wait()
         for position, add in catalog.read_adds(list(positions)).items():
             if self._tasks is None or add.task in self._tasks:
-                self.queue.push(add.task, add.site, Job(position, add))
+                self.queue.push(Job(position, add))
         self._scanned |= positions
         self._scanned.run_optimize()
         self._queued.notify()
@@ -126,13 +118,13 @@ class Prefetcher:
         if not self._mirror.rank_hubs():
             await asyncio.sleep(RETRY_SECONDS)
             return
-        job = self.queue.pop(newest=self._needs.get_prefetch_order() == "newest")
+        job = self.queue.pop(self._needs.get_prefetch_order())
         if not self._is_worth_prefetching(job.add):
             return  # A pull downloads it if it is needed after all. Waiting would block the other jobs.
         is_finished = await self._download(job, lambda: has_slow_upload(math.inf))
         if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
             await asyncio.sleep(RETRY_SECONDS)
-            self.queue.push(job.add.task, job.add.site, job._replace(attempt_count=job.attempt_count + 1))
+            self.queue.push(job._replace(attempt_count=job.attempt_count + 1))
 
     async def _download(self, job: Job, should_suspend: Callable[[], bool]) -> bool:
         """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
@@ -161,6 +153,6 @@ class Prefetcher:
         if self.is_lost(add.id):
             return False
         agent_names = self._needs.find_needing_agents(add.id)
-        if not agent_names and self._needs.has_skipping_agent():
+        if not agent_names and self._needs.is_prefetch_wasted():
             return False
         return self._node.cache.has_space_for(add.size, agent_names)

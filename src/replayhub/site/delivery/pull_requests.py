@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 from dataclasses import replace
 
 from replayhub.catalog.bitmap import BitMap64
@@ -12,7 +13,7 @@ from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError
 from replayhub.node.base import Node
 from replayhub.site.agents.cursors import Cursor, CursorStore, Session
-from replayhub.site.agents.sessions import Sessions
+from replayhub.site.agents.sessions import SKIPPED_KEY, Sessions
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.prefetch import RETRY_SECONDS, Prefetcher
@@ -23,6 +24,8 @@ from replayhub.transport.messages.agent import CountPending, Delivery, Pull, Pul
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.transport.service import Principal
+
+MIN_SCAN_SECONDS = 0.5  # For how long a request searches the catalog, even if its `wait_seconds` is shorter.
 
 
 def create_delivery(cache: SegmentCache, entry: SegmentEntry, *, is_redelivered: bool = False) -> Delivery:
@@ -58,7 +61,7 @@ class Deliverer:
         return batch
 
     async def _wait_for_batch(self, request: Pull) -> PullBatch:
-        deadline = get_time() + request.wait_seconds
+        deadline, min_scan_end_time = get_time() + request.wait_seconds, get_time() + MIN_SCAN_SECONDS
         initial_progress = self._node.fetcher.get_progress()
         while True:
             start_time = get_time()
@@ -70,13 +73,23 @@ class Deliverer:
                         self._get_scan(cursor, request)
                     return self._repeat_batch(cursor, session, PullFilter.from_names(request.tasks, request.sites))
                 scan = self._get_scan(cursor, request)
+                if get_time() >= scan.end_time:
+                    scan.request_downloads(0)
+                    return PullBatch([], is_finished=True, next_batch_number=request.batch_number)
+                if request.wait_for_new:
+                    scan.include_arrivals(cursor)
                 scan.skip_segments(cursor.rejections)
                 has_advanced = scan.examine_next(cursor)
                 batch = scan.list_ready(request.limit) if is_registered(self._node) else {}
                 deliveries = await self._deliver_batch(cursor, request, scan, batch)
-                scan.request_downloads(request.limit - len(batch))
-            if deliveries or scan.is_finished or (not has_advanced and get_time() >= deadline):
-                has_progress = self._has_progress(request.agent, scan, initial_progress)
+                scan.request_downloads(request.limit + request.lookahead_count - len(batch))
+            wait_seconds = min(deadline, scan.end_time) - get_time()
+            if not deliveries and scan.is_finished and request.wait_for_new and wait_seconds > 0:
+                await self._node.catalog.changed.wait_until(lambda: scan.has_arrivals, wait_seconds)  # noqa: B023
+                continue
+            is_late = get_time() >= (max(deadline, min_scan_end_time) if has_advanced else deadline)
+            if deliveries or scan.is_finished or is_late:
+                has_progress = (is_late and has_advanced) or self._has_progress(request.agent, scan, initial_progress)
                 next_batch_number = request.batch_number + bool(deliveries)
                 return PullBatch(deliveries, scan.is_finished, next_batch_number, len(scan.lost), has_progress)
             if has_advanced:
@@ -84,7 +97,7 @@ class Deliverer:
                 if scan.lost:  # An upload takes many steps of the event loop, and each would wait for a whole window.
                     await asyncio.sleep(min(get_time() - start_time, RETRY_SECONDS))
             else:
-                await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, deadline - get_time()))
+                await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, wait_seconds))
                 scan.retry_deferred()
 
     def _has_progress(self, agent_name: str, scan: PullScan, initial_progress: dict[str, int]) -> bool:
@@ -104,7 +117,14 @@ class Deliverer:
                 return previous
         is_skipping = request.order == "newest" and previous is not None and previous.is_skipping
         self._needs.record_pull(request, pull_filter, is_skipping=is_skipping)
-        scan = self._create_scan(cursor, pull_filter, request.order, previous, include_own=request.include_own)
+        scan = self._create_scan(
+            cursor,
+            pull_filter,
+            request.order,
+            previous,
+            include_own=request.include_own,
+            max_seconds=request.max_seconds,
+        )
         self._scans[request.agent] = request, scan
         self._failure_counts[request.agent] = self._node.fetcher.failed_transfer_count
         return scan
@@ -114,9 +134,10 @@ class Deliverer:
     ) -> list[Delivery]:
         flags = {key: cursor.handed.contains_segment(item.adds) for key, item in batch.items()}
         positions = scan.skipped | BitMap64([position for item in batch.values() for position in item.positions])
+        never_handed = scan.skipped & cursor.handed.by_task.get(SKIPPED_KEY, BitMap64())
         cursor = replace(
             cursor,
-            handed=cursor.handed.with_positions(positions, scan.filter),
+            handed=cursor.handed.with_positions(positions - never_handed, scan.filter),
             delivered=cursor.delivered.with_positions(positions, scan.filter),
             last_pull_time=self._node.environment.get_wall_time(),
         )
@@ -145,6 +166,12 @@ class Deliverer:
 
     def _create_delivery(self, add: Add, *, is_redelivered: bool) -> Delivery:
         return create_delivery(self._node.cache, SegmentEntry.from_add(add), is_redelivered=is_redelivered)
+
+    def end_pull(self, agent_name: str) -> None:
+        """Make the agent's open pull hand over nothing more, because its candidates may have been skipped."""
+        if agent_name in self._scans:
+            self._scans[agent_name][1].end_time = -math.inf
+            self._prefetcher.request_downloads(agent_name, [])
 
     async def handle_report_progress(self, _principal: Principal, request: ReportProgress) -> Empty:
         async with self._cursors.locks.hold(request.agent):

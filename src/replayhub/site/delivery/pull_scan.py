@@ -1,6 +1,5 @@
 """The state of one pull: it finds an agent's unlearned segments in bounded memory, cached ones first."""
 
-import heapq
 import itertools
 import math
 from collections import Counter
@@ -10,13 +9,15 @@ from typing import NamedTuple
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import PullFilter
 from replayhub.catalog.records import Add
-from replayhub.catalog.rows import create_position, split_position
 from replayhub.catalog.view import CatalogView
+from replayhub.concurrency import get_time
 from replayhub.site.agents.cursors import Cursor
+from replayhub.site.catalog.group_index import iterate_newest, split_by_stream
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.fair_queue import RoundRobin
-from replayhub.site.delivery.prefetch import Job, Prefetcher
+from replayhub.site.delivery.prefetch import Prefetcher
+from replayhub.site.delivery.prefetch_queue import Job
 from replayhub.store.cache import SegmentCache
 from replayhub.transport.messages.agent import PullOrder
 
@@ -57,7 +58,9 @@ class PullScan:
         previous: "PullScan | None" = None,
         *,
         include_own: bool,
+        max_seconds: float | None = None,
     ) -> None:
+        self.end_time = math.inf if max_seconds is None else get_time() + max_seconds
         self._include_own = include_own
         self.filter = pull_filter
         self.skipped = BitMap64()  # Positions that need no delivery under `filter`, and are not in the cursor yet.
@@ -78,6 +81,8 @@ class PullScan:
         if previous and previous._lost_conditions == self._lost_conditions:
             self.lost = (previous.lost & self._unexamined) - prefetcher.fetched_positions
             self._unexamined -= self.lost
+        self._fetched: BitMap64 = prefetcher.fetched_positions.copy()
+        self._fetched_earlier = previous._fetched if previous else self._fetched  # Before the previous pull began.
         self._window: dict[str, Candidate] = {}  # In delivery order.
         # R17: their download failed. They wait here, also across pulls, until the other failed ones had their retry.
         self._deferred = self._unexamined & prefetcher.deferred_positions
@@ -97,6 +102,16 @@ class PullScan:
     def is_skipping(self) -> bool:
         """Whether it left new segments behind, which the next arrivals will precede."""
         return self._is_newest_first and self._arrived.intersect(self._get_remaining())
+
+    @property
+    def has_arrivals(self) -> bool:
+        return len(self._catalog.add_positions) > len(self._listed)
+
+    def include_arrivals(self, cursor: Cursor) -> None:
+        """Extend the pull to what was listed since its start."""
+        arrivals = self._catalog.add_positions - self._listed
+        self._listed |= arrivals
+        self._unexamined |= arrivals - cursor.delivered.get_covered(self.filter)
 
     def skip_segments(self, segment_ids: Iterable[str]) -> None:
         """Remove the candidates that the agent has rejected or published since they entered the window."""
@@ -136,19 +151,7 @@ class PullScan:
         return True
 
     def _take_newest(self, positions: BitMap64) -> BitMap64:
-        """Merge the ends of all streams by time."""
-
-        def generate_descending(indexes: range) -> Iterator[tuple[float, int]]:
-            page_size = 1  # Most streams are old, and supply nothing.
-            while indexes:
-                page = [positions[index] for index in indexes[-page_size:]]
-                adds = self._catalog.read_adds(page)
-                yield from ((adds[item].time if item in adds else math.inf, item) for item in reversed(page))
-                indexes, page_size = indexes[:-page_size], 2 * page_size
-
-        streams = map(generate_descending, _split_by_stream(positions))
-        newest = itertools.islice(heapq.merge(*streams, reverse=True), WINDOW_SIZE)
-        return BitMap64([position for _, position in newest])
+        return BitMap64(itertools.islice(iterate_newest(self._catalog, positions), WINDOW_SIZE))
 
     def _classify_positions(self, cursor: Cursor, positions: BitMap64) -> tuple[dict[str, Candidate], BitMap64]:
         """Return the segments at `positions` that the agent must be handed, and the remaining positions."""
@@ -169,8 +172,13 @@ class PullScan:
         """Return the first candidates whose verified bytes are cached. A pruned segment never is (R8)."""
         select = itertools.takewhile if self._is_newest_first else filter  # Old cached segments must not overtake.
         items = ((key, item) for key, item in self._window.items() if not item.is_retry or self._cache.is_ready(key))
-        ready = select(lambda item: self._cache.is_ready(item[0]), items)
-        return dict(itertools.islice(ready, limit))
+        ready = dict(itertools.islice(select(lambda item: self._cache.is_ready(item[0]), items), limit))
+        if not ready and self._is_newest_first and self.end_time < math.inf:
+            # On a slow link, a newer segment arrives before each download ends. So those that just ended may overtake.
+            recent = self._prefetcher.fetched_positions - self._fetched_earlier
+            items = ((key, item) for key, item in self._window.items() if any(map(recent.__contains__, item.adds)))
+            ready = dict(itertools.islice((item for item in items if self._cache.is_ready(item[0])), limit))
+        return ready
 
     def mark_delivered(self, segment_ids: Collection[str]) -> None:
         self.skipped = BitMap64()
@@ -222,19 +230,10 @@ class PullScan:
         return self._unexamined | self._deferred | BitMap64([item.selected_position for item in self._window.values()])
 
 
-def _split_by_stream(positions: BitMap64) -> list[range]:
-    """Return the indexes into `positions` of each stream."""
-    starts = [0]
-    while starts[-1] < len(positions):
-        next_stream_number = split_position(positions[starts[-1]])[0] + 1
-        starts.append(positions.rank(create_position(next_stream_number, 0)))
-    return [range(start, stop) for start, stop in itertools.pairwise(starts)]
-
-
 def _take_oldest(positions: BitMap64) -> BitMap64:
     """Return about WINDOW_SIZE of `positions`: the oldest of each stream, so that every hub's sites are represented."""
     if len(positions) <= WINDOW_SIZE:
         return positions.copy()
-    streams = _split_by_stream(positions)
+    streams = split_by_stream(positions)
     share = max(1, WINDOW_SIZE // len(streams))
     return BitMap64([positions[index] for indexes in streams for index in indexes[:share]])

@@ -25,6 +25,7 @@ class ReaderRequests:
         lost_segments: LostSegments,
         needs: AgentDemand,
         abandoned: OrphanedAdds,
+        sampler: SegmentSampler,
     ) -> None:
         self._node = node
         self._outbox = outbox
@@ -32,7 +33,7 @@ class ReaderRequests:
         self._lost_segments = lost_segments
         self._needs = needs
         self._abandoned = abandoned
-        self._sampler = SegmentSampler(node.catalog)
+        self._sampler = sampler
 
     async def handle_sample(self, _principal: Principal, request: SampleSegments) -> list[Delivery]:
         lost, cache = self._lost_segments, self._node.cache

@@ -1,27 +1,16 @@
-"""Draws live segments evenly by task and site, from an index that is built on first use."""
+"""Draws live segments evenly by task and site."""
 
-import asyncio
 import bisect
 import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from random import Random
-from typing import NamedTuple
 
 from replayhub.catalog.bitmap import BitMap64
-from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Add
-from replayhub.concurrency import get_time
-from replayhub.errors import UnavailableError
+from replayhub.catalog.view import CatalogView
+from replayhub.site.catalog.group_index import Group, GroupIndex
 from replayhub.transport.messages.reader import BalanceField, SampleSegments
-
-PAGE_POSITION_COUNT = 1024
-MAX_INDEXING_SECONDS = 5.0  # For one request. Its retry continues the work.
-
-
-class Group(NamedTuple):
-    task: str
-    site: str
 
 
 def draw_evenly(population_count: int, count: int, random: Random) -> list[int]:
@@ -55,14 +44,9 @@ def replace_positions(positions: list[int], groups: dict[Group, BitMap64], repla
 
 
 class SegmentSampler:
-    """Keeps one compressed bitmap of catalog positions for each task and site: about two bytes for each segment."""
-
-    def __init__(self, catalog: Catalog) -> None:
+    def __init__(self, catalog: CatalogView, index: GroupIndex) -> None:
         self._catalog = catalog
-        self._positions: dict[Group, BitMap64] = defaultdict(BitMap64)
-        self._indexed = BitMap64()
-        self._stale = BitMap64()  # Indexed positions that were collected or restored afterwards.
-        catalog.rewrite_listeners.append(self._mark_stale)
+        self._index = index
 
     async def sample_adds(
         self,
@@ -71,18 +55,13 @@ class SegmentSampler:
         replaced_ids: Sequence[str] = (),
         allowed_ids: Iterable[str] | None = None,
     ) -> list[Add]:
-        deadline = get_time() + MAX_INDEXING_SECONDS
-        while self._index_next_page():
-            if get_time() >= deadline:
-                raise UnavailableError("The site is still indexing its catalog for sampling. Retry.")
-            await asyncio.sleep(0)
-        # P5: no await follows the last update, so the index holds exactly the segments that are live now.
+        live_groups = await self._index.list_segments()  # P5: no await follows.
         excluded = self._find_positions(excluded_ids)
         if allowed_ids is not None:
-            excluded |= self._indexed - self._find_positions(allowed_ids)
+            excluded |= self._catalog.add_positions - self._find_positions(allowed_ids)
         groups = {
             group: candidates
-            for group, indexed in sorted(self._positions.items())
+            for group, indexed in live_groups.items()
             if (request.tasks is None or group.task in request.tasks)
             and (candidates := indexed - excluded if excluded else indexed)
         }
@@ -96,26 +75,6 @@ class SegmentSampler:
 
     def _find_positions(self, segment_ids: Iterable[str]) -> BitMap64:
         return BitMap64([position for adds in self._catalog.look_up(segment_ids).adds.values() for position in adds])
-
-    def _mark_stale(self, positions: list[int]) -> None:
-        self._stale |= self._indexed & BitMap64(positions)
-
-    def _index_next_page(self) -> bool:
-        """Update the index with a bounded number of rows, and return whether more remain."""
-        if self._stale:
-            for group in list(self._positions):
-                self._positions[group] -= self._stale
-                if not self._positions[group]:
-                    del self._positions[group]
-            self._indexed -= self._stale
-            self._stale.clear()
-        unindexed = self._catalog.add_positions - self._indexed
-        if page := list(itertools.islice(unindexed, PAGE_POSITION_COUNT)):
-            for position, add in self._catalog.read_listed_adds(page).items():
-                self._positions[Group(add.task, add.site)].add(position)
-            self._indexed.update(page)
-            self._indexed.run_optimize()
-        return len(unindexed) > len(page)
 
     def _draw_positions(
         self, groups: dict[Group, BitMap64], balance: Sequence[BalanceField], count: int, random: Random

@@ -22,7 +22,18 @@ from replayhub.transport.messages.sync import DiskVersion
 MAX_PULL_BATCH_SIZE = 512
 MAX_START_COUNT = 10_000
 
-Start = Literal["all", "now"] | Annotated[int, msgspec.Meta(ge=0, le=MAX_START_COUNT)]
+
+class Sample(msgspec.Struct, frozen=True):
+    """A `start`: a random part of the history of at most `max_bytes`, split evenly among tasks and then sites.
+
+    While the site's catalog is unchanged, a `seed` gives the same segments.
+    """
+
+    max_bytes: Count
+    seed: Count | None = None
+
+
+Start = Literal["all", "now"] | Annotated[int, msgspec.Meta(ge=0, le=MAX_START_COUNT)] | Sample
 PullOrder = Literal["oldest", "newest"]
 PublicationStatus = Literal["queued", "saved", "pruned", "unknown"]
 
@@ -101,7 +112,7 @@ class PullBatch(msgspec.Struct):
     is_finished: bool  # The pull has nothing more to deliver.
     next_batch_number: int
     lost_count: int = 0  # Unseen segments that the pull has left out, because no hub has a copy.
-    has_progress: bool = False  # During the wait, the site received bytes of a segment that the pull needs.
+    has_progress: bool = False  # During the wait, the site searched its catalog, or received bytes that the pull needs.
     disk: DiskVersion | None = None  # Contains the hand-over.
 
 
@@ -122,6 +133,9 @@ class Pull(SessionRequest[PullBatch]):
     order: PullOrder = "oldest"  # Within each task and site.
     # Also deliver what was published under this agent's name, unless `ReportProgress` or the cursor excludes it.
     include_own: bool = False
+    max_seconds: Annotated[float, msgspec.Meta(ge=0)] | None = None  # From the pull's first request until its end.
+    wait_for_new: bool = False  # The pull also takes what is listed until `wait_seconds` have passed.
+    lookahead_count: Count = 0  # How many segments beyond `limit` the pull will probably take. The site downloads them.
 
 
 class ReportProgress(SessionRequest[Empty]):
@@ -129,6 +143,39 @@ class ReportProgress(SessionRequest[Empty]):
 
     batch_number: Count
     published_ids: SegmentIds = []  # They count as yielded: no pull delivers them, and a commit covers them.
+    returned_ids: SegmentIds = []  # Handed, and not yielded. A later pull delivers them again.
+
+
+class Backlog(msgspec.Struct, frozen=True):
+    """An agent's unlearned segments. Above 10,000, the figures are estimates."""
+
+    count: int
+    size: int  # In bytes.
+    age_seconds: float  # Since the oldest was saved, or 0.
+
+
+class GetBacklog(SessionRequest[Backlog]):
+    """Measures the listed segments that `CreateCheckpoint` would not cover, except rejected ones."""
+
+    batch_number: Count
+    unyielded_ids: SegmentIds = []
+    tasks: Names | None = None
+    sites: Names | None = None
+
+
+class SkipResult(msgspec.Struct):
+    count: int
+    checkpoint: Checkpoint  # As from `CreateCheckpoint`.
+
+
+class SkipBacklog(SessionRequest[SkipResult]):
+    """Counts the backlog as yielded, except the newest `keep_newest` of each task and site. It ends a pull."""
+
+    batch_number: Count
+    pull_number: Count  # The request ID: repeating it repeats the result.
+    keep_newest: Count = 0
+    tasks: Names | None = None
+    sites: Names | None = None
 
 
 class CountPending(SessionRequest[int]):

@@ -1,0 +1,102 @@
+"""The positions of each task and site, which all of a site's agents and readers share."""
+
+import asyncio
+import heapq
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.rows import create_position, split_position
+from replayhub.catalog.view import CatalogView
+from replayhub.concurrency import get_time
+from replayhub.errors import UnavailableError
+
+PAGE_POSITION_COUNT = 1024
+MAX_INDEXING_SECONDS = 5.0  # For one request. Its retry continues the work.
+
+
+class Group(NamedTuple):
+    task: str
+    site: str
+
+
+class GroupIndex:
+    """Keeps one compressed bitmap of live adds for each task and site: about two bytes for each segment."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._positions: dict[Group, BitMap64] = defaultdict(BitMap64)
+        self._duplicates = BitMap64()  # The further adds of segments that have several.
+        self._indexed = BitMap64()
+        self._stale = BitMap64()  # Indexed positions that were collected or restored afterwards.
+        catalog.rewrite_listeners.append(self._mark_stale)
+
+    async def list_segments(self) -> dict[Group, BitMap64]:
+        """Return one add of each live segment."""
+        groups = await self.list_adds(BitMap64())
+        return {group: rest for group, positions in groups.items() if (rest := positions - self._duplicates)}
+
+    async def list_adds(self, excluded: BitMap64) -> dict[Group, BitMap64]:
+        """Return the live adds that are not in `excluded`. Those in it are not read."""
+        deadline = get_time() + MAX_INDEXING_SECONDS
+        while self._index_next_page(self._catalog.add_positions - excluded):
+            if get_time() >= deadline:
+                raise UnavailableError("The site is still indexing its catalog by task and site. Retry.")
+            await asyncio.sleep(0)
+        # P5: no await follows the last update, so the result holds exactly the segments that are live now.
+        return {group: rest for group, positions in sorted(self._positions.items()) if (rest := positions - excluded)}
+
+    def _mark_stale(self, positions: list[int]) -> None:
+        self._stale |= self._indexed & BitMap64(positions)
+
+    def _drop_stale(self) -> None:
+        if self._stale:
+            for group in list(self._positions):
+                self._positions[group] -= self._stale
+                if not self._positions[group]:
+                    del self._positions[group]
+            self._duplicates -= self._stale
+            self._indexed -= self._stale
+            self._stale.clear()
+
+    def _index_next_page(self, positions: BitMap64) -> bool:
+        """Index a bounded number of `positions`, and return whether more remain."""
+        self._drop_stale()
+        unindexed = positions - self._indexed
+        if page := list(itertools.islice(unindexed, PAGE_POSITION_COUNT)):
+            span = range(page[0], page[-1] + 1)
+            adds = self._catalog.read_adds(span if len(span) == len(page) else page)
+            self._duplicates.update(adds.keys() - self._catalog.select_listed_adds(adds, span).keys())
+            for position, add in adds.items():
+                self._positions[Group(add.task, add.site)].add(position)
+            self._indexed.update(page)
+            self._indexed.run_optimize()
+        return len(unindexed) > len(page)
+
+
+def split_by_stream(positions: BitMap64) -> list[range]:
+    """Return the indexes into `positions` of each stream."""
+    starts = [0]
+    while starts[-1] < len(positions):
+        next_stream_number = split_position(positions[starts[-1]])[0] + 1
+        starts.append(positions.rank(create_position(next_stream_number, 0)))
+    return [range(start, stop) for start, stop in itertools.pairwise(starts)]
+
+
+def iterate_newest(catalog: CatalogView, positions: BitMap64) -> Iterator[int]:
+    """Yield `positions`, newest first, by merging the ends of their streams. Collected ones come at any time."""
+
+    def generate_descending(indexes: range) -> Iterator[tuple[float, int]]:
+        page_size = 1  # Most streams are old, and supply nothing.
+        while indexes:
+            page = [positions[index] for index in indexes[-page_size:]]
+            adds = catalog.read_adds(page)
+            yield from ((adds[item].time if item in adds else math.inf, item) for item in reversed(page))
+            indexes, page_size = indexes[:-page_size], min(2 * page_size, PAGE_POSITION_COUNT)
+
+    streams = map(generate_descending, split_by_stream(positions))
+    return (position for _, position in heapq.merge(*streams, reverse=True))
