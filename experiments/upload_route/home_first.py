@@ -15,11 +15,11 @@ async def save_with_ranking(self, upload, read_chunks):
     await save_segment(self, upload, read_chunks)
 
 
-async def upload_to_first_home(upload, read_chunks, list_hubs, monitor):
+async def upload_to_first_home(upload, read_chunks, list_hubs, monitor, before_attempt):
     def list_homes_first():
         return sorted(list_hubs(), key=lambda link: hub_ranking.get().index(link.name))
 
-    await upload_hedged(upload, read_chunks, list_homes_first, monitor)
+    await upload_hedged(upload, read_chunks, list_homes_first, monitor, before_attempt)
 
 
 patch.object(uploader.Uploader, "_save_segment", save_with_ranking).start()

@@ -97,6 +97,10 @@ class NodeDirectory:
         return self.path / "agent-token.hash"
 
     @property
+    def egress_log_path(self) -> Path:
+        return self.path / "egress.jsonl"
+
+    @property
     def data_path(self) -> Path:
         return self.path / "data"
 

@@ -50,6 +50,7 @@ from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
+from replayhub.store.line_file import LineFile
 from replayhub.store.volume import DiskError
 from replayhub.store.zstd_contexts import release_idle_contexts
 from replayhub.transport.application import Application
@@ -329,4 +330,5 @@ class _NodeProcess:
                 get_wall_time=time.time,
                 random=random.SystemRandom(),
                 damaged_database=self._damaged_database,
+                egress_log=LineFile(self._directory.egress_log_path),
             )

@@ -39,6 +39,16 @@ class SalvageSource(Protocol):
     def read_records(self, stream: DamagedStream, sequences: range) -> Bodies: ...
 
 
+class LineLog(Protocol):
+    """An append-only log. All methods block, and raise DiskError."""
+
+    def append_line(self, line: bytes) -> None:
+        """On return, `line` is durable."""
+
+    def read_lines(self, offset: int) -> list[bytes]:
+        """Return some of the lines from byte `offset` on, with their line ends, or none at the end of the log."""
+
+
 @dataclass(frozen=True)
 class Environment:
     database: Database
@@ -52,6 +62,7 @@ class Environment:
     get_wall_time: Callable[[], float]  # For display and for ordering by age. Never for safety (R3).
     random: random.Random
     damaged_database: SalvageSource | None = None  # None if a damaged database is deleted instead of kept.
+    egress_log: LineLog | None = None  # A site records its uploads there. It outlasts the loss of the data directory.
 
     def create_nonce(self) -> int:
         return self.random.randrange(1, 2**63)

@@ -1,7 +1,7 @@
 """Failover and hedging: a failed hub is replaced at once, and a silent or slow one gets a concurrent attempt."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from typing import Any, TypeVar
 
 import msgspec
@@ -56,7 +56,11 @@ def select_error(errors: list[ReplayHubError]) -> ReplayHubError:
 
 
 async def upload_hedged(
-    upload: Upload, read_chunks: ChunkReader, list_hubs: Callable[[], list[HubLink]], monitor: ThroughputMonitor
+    upload: Upload,
+    read_chunks: ChunkReader,
+    list_hubs: Callable[[], list[HubLink]],
+    monitor: ThroughputMonitor,
+    before_attempt: Callable[[HubLink], Awaitable[None]] | None = None,
 ) -> None:
     """Send a segment to the best hub, and also to the best remaining one whenever every running attempt is overdue.
 
@@ -100,6 +104,9 @@ async def upload_hedged(
             attempt = UploadAttempt(link, upload.size, deadline, monitor)
             attempts[attempt] = link
             try:
+                if before_attempt:
+                    with deadline.pause():
+                        await before_attempt(link)
                 await attempt.send_segment(request, read_chunks(0, upload.size), attempts)
             finally:
                 del attempts[attempt]

@@ -147,6 +147,7 @@ class Site(Node):
             agent.Flush: Route(AGENTS, self.outbox.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
             safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
+            safety.ListEgress: Route(AGENTS, self.egress.log.handle_list, needs_readiness=False),
             safety.ListOutbox: Route(AGENTS, self._outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.AcknowledgeLosses: Route(AGENTS, self.outbox.handle_acknowledge_losses),

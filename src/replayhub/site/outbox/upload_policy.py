@@ -8,6 +8,7 @@ from replayhub.errors import ConflictError, SchemaMismatchError
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
 from replayhub.segment.header import SegmentHeader
+from replayhub.site.outbox.egress_log import EgressLog
 from replayhub.site.outbox.export_policy import ExportPolicy
 from replayhub.site.outbox.queue import Outbox
 from replayhub.store.chunks import ChunkReader
@@ -24,11 +25,13 @@ BLOCKED_REASON = (
 class Egress:
     def __init__(self, node: Node, outbox: Outbox, policy: ExportPolicy) -> None:
         self.held_ids: set[str] = set()  # Refused by the present schemas. They stay in the outbox.
+        environment = node.environment
+        self.log = EgressLog(environment.egress_log, environment.run_blocking, environment.get_wall_time)
         self._node = node
         self._outbox = outbox
         self._policy = policy
         self._hold_reasons: dict[str, str] = {}
-        # No upload is recorded on disk, which would delay it. So any entry of an earlier process may have been sent.
+        # The log may have been archived or restored, so any entry of an earlier process may have been sent.
         self._sent_ids = {*outbox.entries, *outbox.lost_entries}
         self._discarded_ids: set[str] = set()
         node.catalog.add_listeners.append(self._forget_listed)

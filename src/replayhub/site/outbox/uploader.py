@@ -201,6 +201,10 @@ class Uploader:
     ) -> None:
         """Compress a segment once, for all attempts, and upload its stored file."""
 
+        async def record_attempt(link: HubLink) -> None:
+            before_attempt()  # The log must not list a segment that a discard has reported as unsent.
+            await self._egress.log.record_upload(upload, read_chunks, link.name)
+
         def start_attempt(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             before_attempt()
             return read_stored_file(start, stop)
@@ -208,7 +212,9 @@ class Uploader:
         files = self._node.durable_files
         async with open_stored_file(files, upload.id, upload.size, read_chunks) as (size, read_stored_file):
             stored_upload = msgspec.structs.replace(upload, size=size)
-            await upload_hedged(stored_upload, start_attempt, self._list_hubs, self._throughput)
+            for link in self._list_hubs()[:1]:  # Within an attempt, a slow disk would look like a silent hub.
+                await record_attempt(link)
+            await upload_hedged(stored_upload, start_attempt, self._list_hubs, self._throughput, record_attempt)
 
     async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
         await self._egress.check_upload(upload, read_chunks)

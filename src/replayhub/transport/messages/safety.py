@@ -7,7 +7,7 @@ import msgspec
 from replayhub.catalog.settings import ColumnSchema, Settings, TaskColumns, TaskSchema
 from replayhub.names import Name, SegmentId
 from replayhub.segment.header import MAX_COLUMN_COUNT
-from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, Reason, Request, SegmentIds
+from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, Reason, Request, SegmentIds, Timestamp
 
 LOSS_REMEDY = "Publish it again, or accept the loss with 'replayhub outbox acknowledge'."
 
@@ -40,6 +40,29 @@ class SchemaList(msgspec.Struct):
 
 class ListSchemas(Request[SchemaList]):
     """Asks for the schemas that this node enforces."""
+
+
+class EgressRecord(msgspec.Struct):
+    """One line of `egress.jsonl`: the site was about to send a segment to a hub."""
+
+    time: Timestamp
+    id: SegmentId
+    task: Name
+    agent: Name
+    hub: Name
+    size: Count  # Of the decoded segment.
+    row_count: Count
+    columns: dict[str, str]  # The dtype and row shape of each, as in "U8[45, 45]".
+
+
+class EgressPage(msgspec.Struct):
+    records: list[EgressRecord]
+    unreadable_count: int
+    next_page_token: str | None
+
+
+class ListEgress(Request[EgressPage]):
+    page_token: Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,15}\Z")] | None = None
 
 
 class QueuedSegment(msgspec.Struct):
