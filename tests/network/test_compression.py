@@ -78,6 +78,18 @@ def test_plain_http_clients_get_decoded_bytes_and_ranges(shared_network):
     assert response.headers["etag"] == f'"{decode_preamble(response.body).checksum}"'
 
 
+@pytest.mark.parametrize(("query", "is_compressed"), [("", True), ("&is_incompressible=true", False)])
+def test_site_compresses_a_plain_http_publication_unless_it_is_told_not_to(shared_network, query, is_compressed):
+    segment_id, data = serialize_arrays(create_transitions())
+    response = send_request(
+        shared_network.sites[0].channel, "PUT", f"/v1/segments/{segment_id}?agent=curl{query}", data
+    )
+    assert response.status == 200
+    shared_network.wait_until_settled([segment_id])
+    sizes = [hub.get_segment_path(segment_id).stat().st_size for hub in shared_network.list_holders(segment_id)]
+    assert [size < len(data) for size in sizes] == [is_compressed] * 2
+
+
 def get_if_found(node, segment_id):
     response = send_request(node.channel, "GET", f"/v1/segments/{segment_id}")
     return response if response.status == 200 else None
@@ -86,7 +98,7 @@ def get_if_found(node, segment_id):
 @pytest.mark.parametrize("is_second_copy", [False, True])
 def test_each_hub_of_a_save_hashes_the_decoded_bytes(shared_network, is_second_copy):
     segment_id, data = serialize_arrays(create_transitions())
-    forged = build_stored_file(data, zstandard.compress(data[:-1] + b"\1"))
+    forged = build_stored_file(data, zstandard.compress(data[:-1] + bytes([data[-1] ^ 1])))
     hub, peer = shared_network.hubs[:2]
     with pytest.raises(InvalidSegmentError, match="BLAKE3 hash"):
         if is_second_copy:

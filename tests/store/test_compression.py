@@ -7,8 +7,10 @@ import numpy as np
 import pytest
 import zstandard
 
+from replayhub.client.compressibility import is_incompressible
 from replayhub.concurrency import run_in_thread
 from replayhub.errors import InvalidSegmentError, StorageFullError
+from replayhub.segment.encoding import encode_segment
 from replayhub.segment.header import decode_header
 from replayhub.segment.stored_file import StoredFileVerifier, decode_stored_header
 from replayhub.store.compression import open_stored_file
@@ -38,23 +40,20 @@ def files(tmp_path):
 
 
 def compress_arrays(files, arrays):
-    """Return the segment, its stored file, and how many bytes of the segment were read to decide and to compress."""
+    """Return the segment and its stored file."""
     segment_id, data = serialize_arrays(arrays)
-    read_sizes = []
 
     def read_chunks(start, stop):
-        read_sizes.append(stop - start)
         return iterate_chunks(data[start:stop])
 
     async def read_stored_file():
         async with open_stored_file(files, segment_id, len(data), read_chunks) as (size, read_stored):
-            read_bytes = sum(read_sizes)
-            return await join_chunks(read_stored(0, size)), read_bytes
+            return await join_chunks(read_stored(0, size))
 
-    stored, read_bytes = asyncio.run(read_stored_file())
+    stored = asyncio.run(read_stored_file())
     assert not list((files.volume.root / "tmp").iterdir())
     assert verify_checksum(segment_id, stored) == decode_header(data)
-    return data, stored, read_bytes
+    return data, stored
 
 
 def verify_checksum(segment_id, stored, chunk_bytes=300_000):
@@ -69,7 +68,7 @@ def decompress_file(stored, size, chunk_bytes=300_000):
 
 
 def test_stored_file_is_standard_zstd(files):
-    data, stored, _ = compress_arrays(files, create_transitions(5_000_000))
+    data, stored = compress_arrays(files, create_transitions(5_000_000))
     assert len(stored) < len(data) / 5
     assert zstandard.ZstdDecompressor().stream_reader(io.BytesIO(stored), read_across_frames=True).read() == data
     assert decompress_file(stored, len(data)) == data
@@ -79,27 +78,30 @@ def test_stored_file_is_standard_zstd(files):
 @pytest.mark.parametrize(("row_count", "row_bytes"), [(10_000, 1000), (30, 300_000), (40, 1000)])
 def test_column_that_repeats_another_is_found_although_neither_shrinks(files, row_count, row_bytes):
     states = create_random_rows(row_count + 1, row_bytes)
-    data, stored, _ = compress_arrays(files, {"observation": states[:-1], "next_observation": states[1:]})
+    arrays = {"observation": states[:-1], "next_observation": states[1:]}
+    data, stored = compress_arrays(files, arrays)
+    assert not is_incompressible(encode_segment(arrays, "liver"))
     assert len(stored) < 0.55 * len(data)
 
 
-def test_random_bytes_stay_raw_after_a_small_sample(files):
+def test_random_bytes_stay_raw(files):
     arrays = {"observation": create_random_rows(10_000), "next_observation": create_random_rows(10_001)[1:]}
-    data, stored, read_bytes = compress_arrays(files, arrays | {"reward": np.zeros(10_000)})
+    data, stored = compress_arrays(files, arrays := arrays | {"reward": np.zeros(10_000)})
     assert stored == data
-    assert read_bytes < len(data) / 50
+    assert is_incompressible(encode_segment(arrays, "liver"))
 
 
 def test_segment_stays_raw_if_only_its_sample_shrinks(files):
     rows = create_random_rows(5000)
     rows[:100] = 0
-    data, stored, read_bytes = compress_arrays(files, {"observation": rows})
-    assert (stored, read_bytes > len(data)) == (data, True)
+    data, stored = compress_arrays(files, {"observation": rows})
+    assert stored == data
+    assert not is_incompressible(encode_segment({"observation": rows}, "liver"))
 
 
 def test_tiny_segment_stays_raw(files):
-    data, stored, read_bytes = compress_arrays(files, {"observation": np.zeros(10_000, np.uint8)})
-    assert (stored, read_bytes) == (data, 0)
+    data, stored = compress_arrays(files, {"observation": np.zeros(10_000, np.uint8)})
+    assert stored == data
 
 
 @pytest.mark.parametrize("fault", ["reserve", "write"])
@@ -111,7 +113,7 @@ def test_segment_stays_raw_on_a_full_disk(files, monkeypatch, fault):
         monkeypatch.setattr(files.volume, "get_free_bytes", lambda: 1_000_000)
     else:
         monkeypatch.setattr(DiskTemporaryFile, "write", refuse_write)
-    data, stored, _ = compress_arrays(files, create_transitions())
+    data, stored = compress_arrays(files, create_transitions())
     assert stored == data
 
 
@@ -148,7 +150,14 @@ def test_compressed_file_must_be_smaller_than_its_segment():
 @pytest.mark.parametrize("chunk_bytes", [1000, 10**7])
 @pytest.mark.parametrize(
     "frame",
-    [b"", FRAME[:-20], FRAME * 2, FRAME + b"trailing bytes", b"not zstd", zstandard.compress(DATA[:-1] + b"\1")],
+    [
+        b"",
+        FRAME[:-20],
+        FRAME * 2,
+        FRAME + b"trailing bytes",
+        b"not zstd",
+        zstandard.compress(DATA[:-1] + bytes([DATA[-1] ^ 1])),
+    ],
     ids=["empty", "truncated", "two-frames", "trailing-bytes", "other-format", "other-content"],
 )
 def test_invalid_frame_with_a_valid_checksum_is_refused(frame, chunk_bytes):

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from replayhub.client.array_origins import record_publication
+from replayhub.client.compressibility import is_incompressible
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, clamp_socket_timeout
 from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import ConfigurationError, NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
@@ -163,7 +164,10 @@ def publish_segment(
     if learner:
         learner.mark_published(segment.id)
     deadline = Deadline(connection.timeout_seconds)
-    upload = Upload(segment.id, segment.size, agent_name, session=learner.session.id if learner else None)
+    session_id = learner.session.id if learner else None
+    upload = Upload(
+        segment.id, segment.size, agent_name, is_incompressible=is_incompressible(segment), session=session_id
+    )
     with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
         result = connection.retry(
             lambda: connection.channel.put_segment(

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import logging
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator
 
 import zstandard
 from blake3 import blake3
@@ -20,21 +20,6 @@ logger = logging.getLogger(__name__)
 
 MIN_COMPRESSED_SEGMENT_BYTES = 32 * 1024  # Below this, the temporary files cost more than the bytes that are saved.
 MAX_STORED_FRACTION = 0.9  # A smaller gain does not pay for decompression at every site.
-SAMPLE_FRACTION = 1 / 128
-MIN_SAMPLE_BYTES = 64 * 1024
-MAX_SAMPLE_BYTES = 4 * 1024 * 1024
-MIN_SAMPLE_ROW_COUNT = 4  # `next_observation` repeats `observation` one row later.
-MIN_SAMPLED_COLUMN_FRACTION = 1 / 16  # Of the largest column. The decision need not wait for a short, last column.
-
-
-def locate_samples(header: SegmentHeader) -> Iterator[tuple[int, int]]:
-    """Yield the start and stop of the same first rows in each large column."""
-    fraction = max(SAMPLE_FRACTION, MIN_SAMPLE_BYTES / header.size, MIN_SAMPLE_ROW_COUNT / header.row_count)
-    fraction = min(1.0, fraction, MAX_SAMPLE_BYTES / header.size)
-    min_column_bytes = MIN_SAMPLED_COLUMN_FRACTION * max(column.byte_count for column in header.columns)
-    for column, offset in header.locate_columns():
-        if column.byte_count >= min_column_bytes:
-            yield offset, offset + int(fraction * column.byte_count)
 
 
 class _StoredFileWriter:
@@ -73,9 +58,8 @@ async def open_stored_file(
     """
     async with contextlib.AsyncExitStack() as stack:
         stored_file = segment_size, read_chunks
-        if segment_size >= MIN_COMPRESSED_SEGMENT_BYTES and await _is_compressible(
-            files, header := await _read_header(segment_id, segment_size, read_chunks), read_chunks
-        ):
+        if segment_size >= MIN_COMPRESSED_SEGMENT_BYTES:
+            header = await _read_header(segment_id, segment_size, read_chunks)
             try:
                 file = await stack.enter_async_context(files.create_temporary_file())
                 if size := await _write_stored_file(files, file, segment_id, header, read_chunks):
@@ -97,16 +81,10 @@ async def _read_header(segment_id: str, segment_size: int, read_chunks: ChunkRea
     return header
 
 
-async def _is_compressible(files: SegmentFiles, header: SegmentHeader, read_chunks: ChunkReader) -> bool:
-    sample = b"".join([await read_range(read_chunks, start, stop) for start, stop in locate_samples(header)])
-    with COMPRESSORS.acquire_context() as compressor:
-        return len(await files.run_blocking(lambda: compressor.compress(sample))) < MAX_STORED_FRACTION * len(sample)
-
-
 async def _write_stored_file(
     files: SegmentFiles, file: TemporaryFile, segment_id: str, header: SegmentHeader, read_chunks: ChunkReader
 ) -> int | None:
-    """Return the size of the file, or None if the sample was misleading."""
+    """Return the size of the file, or None if the segment shrinks too little."""
     with COMPRESSORS.acquire_context() as compressor:
         writer = _StoredFileWriter(segment_id, header, file, compressor)
         async with contextlib.aclosing(read_chunks(0, header.size)) as chunks:

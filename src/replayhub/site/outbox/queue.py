@@ -91,7 +91,8 @@ class OutboxEntry:
             publications, key=lambda item: (item.agent == UNRECORDED_AGENT, -len(item.earlier_nonces), item.time)
         )
         self.publications = publications
-        self.upload, self.time = Upload(self.upload.id, self.upload.size, first.reported_agent), first.time
+        upload, self.time = self.upload, first.time
+        self.upload = Upload(upload.id, upload.size, first.reported_agent, is_incompressible=upload.is_incompressible)
 
     @property
     def agent_names(self) -> set[str]:

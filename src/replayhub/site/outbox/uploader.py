@@ -209,8 +209,11 @@ class Uploader:
             before_attempt()
             return read_stored_file(start, stop)
 
-        files = self._node.durable_files
-        async with open_stored_file(files, upload.id, upload.size, read_chunks) as (size, read_stored_file):
+        async with (
+            contextlib.nullcontext((upload.size, read_chunks))
+            if upload.is_incompressible
+            else open_stored_file(self._node.durable_files, upload.id, upload.size, read_chunks)
+        ) as (size, read_stored_file):
             stored_upload = msgspec.structs.replace(upload, size=size)
             for link in self._list_hubs()[:1]:  # Within an attempt, a slow disk would look like a silent hub.
                 await record_attempt(link)

@@ -86,6 +86,7 @@ class Upload(msgspec.Struct, frozen=True):
     agent: Name = UNKNOWN_NAME
     site: Name = UNKNOWN_NAME  # Believed only from a hub. A site is identified by its token.
     is_replica: bool = False
+    is_incompressible: bool = False  # The publisher has tried a sample, so the site sends the segment raw at once.
     slow_hub: Name | None = None  # The hub that this upload hedges against, and the last choice for its second copy.
     session: Name | None = None  # Of the `Agent` that publishes. A site refuses that of a removed agent.
     save_time: Timestamp | None = None  # Only from an operator: `Add.time` in the catalog of a removed hub.
@@ -99,6 +100,7 @@ class Upload(msgspec.Struct, frozen=True):
 
     def get_path(self) -> str:
         fields = {"agent": self.agent, "site": self.site, "slow_hub": self.slow_hub, "session": self.session}
+        fields["is_incompressible"] = "true" if self.is_incompressible else None
         import_names = "save_time", "earliest_save_time", "replaced_stream", "replaced_sequence"
         if self.save_time is not None:
             fields |= {name: getattr(self, name) for name in import_names}
