@@ -90,9 +90,17 @@ MUTANTS = {
     "R7": Mutant(
         "Receivers do not compare the hash",
         "segment/verifier.py",
-        "(actual_id := self._hasher.hexdigest()) != self.segment_id",
-        "actual_id := None",
+        "actual_hash != self.segment_id",
+        "False",
         "test_safety_rules.py::test_hub_refuses_bytes_that_do_not_match_their_id",
+        "DID NOT RAISE",
+    ),
+    "R7-decode": Mutant(
+        "A hub trusts the checksum of an uploaded compressed file",
+        "hub/replicas/store.py",
+        "await self._files.verify_decompressed(incoming.id, header, read_chunks, incoming.size)",
+        "pass",
+        "test_safety_rules.py::test_hub_refuses_a_compressed_file_that_matches_its_checksum_but_not_its_id",
         "DID NOT RAISE",
     ),
     "R7-follower": Mutant(
@@ -105,7 +113,7 @@ MUTANTS = {
     ),
     "R7-pass-through": Mutant(
         "A node without cache space forwards the last bytes before the hash is compared",
-        "node/pass_through.py",
+        "node/segment_sources.py",
         "withheld = bytes(selected)",
         "yield selected",
         "test_safety_rules.py::test_node_never_forwards_the_whole_of_a_damaged_segment",

@@ -20,6 +20,7 @@ from replayhub.deployment.reissue import reissue_agent_kit
 from replayhub.errors import AuthenticationError
 from replayhub.transport.messages.status import GetStatus, ListSegments
 from tests.harness.process_hooks.pausable_checks import CHECK_NAMES, FLAG_NAME
+from tests.harness.stored_files import decode_stored_file
 from tests.harness.waiting import wait_until
 
 HOOK_DIRECTORY = Path(__file__).with_name("process_hooks")
@@ -37,7 +38,7 @@ def flip_bit(path):
 def read_segment_file(path):
     """Return the bytes that the file's ID hashes, or None if it is missing. Every check of a file's content uses it."""
     with contextlib.suppress(FileNotFoundError):
-        return path.read_bytes()
+        return decode_stored_file(path.read_bytes())
     return None
 
 

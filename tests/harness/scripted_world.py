@@ -25,7 +25,7 @@ def run_script(script, seed=0, **fixed_parameters):
         results.append(await script(world))
 
     defaults = {"hub_count": 3, "site_count": 2, "storage_cap": None, "repair_delay_seconds": 600}
-    run_simulation(seed, run_scenario, ScriptedWorld, **defaults | {"block_bytes": None} | fixed_parameters)
+    run_simulation(seed, run_scenario, ScriptedWorld, **defaults | fixed_parameters)
     return results[0]
 
 

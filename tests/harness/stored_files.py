@@ -1,14 +1,17 @@
 """Compressible segments, and stored files that a test builds by itself, valid or not."""
 
+import contextlib
+import functools
 import itertools
 
 import numpy as np
 import zstandard
 from blake3 import blake3
 
+from replayhub.errors import InvalidSegmentError
 from replayhub.segment.encoding import encode_segment
 from replayhub.segment.header import decode_header
-from replayhub.segment.stored_file import CHECKSUM_STOP, encode_preamble
+from replayhub.segment.stored_file import CHECKSUM_STOP, MAGIC, encode_preamble
 
 _seeds = itertools.count()
 
@@ -31,6 +34,21 @@ def build_stored_file(data, frame=None, *, segment_id=None):
     frame = zstandard.compress(data) if frame is None else frame
     checksum = blake3(encode_preamble(segment_id, header)[CHECKSUM_STOP:] + frame).digest()
     return encode_preamble(segment_id, header, checksum) + frame
+
+
+def decode_stored_file(content):
+    """Return the segment in a file of either form. A damaged compressed file is returned as it is."""
+    return _decompress_file(content) if content.startswith(MAGIC) else content
+
+
+@functools.lru_cache(maxsize=256)  # The simulator's oracle reads the same files at every commit.
+def _decompress_file(content):
+    frame = content[8 + int.from_bytes(content[4:8], "little") :]
+    with contextlib.suppress(zstandard.ZstdError, InvalidSegmentError):
+        data = zstandard.ZstdDecompressor().decompressobj().decompress(frame)
+        if build_stored_file(data, frame) == content:
+            return data
+    return content
 
 
 async def iterate_chunks(data, chunk_bytes=300_000):

@@ -6,6 +6,7 @@ settings show only which changes it has applied. Consent comes from the hubs' op
 
 import dataclasses
 import math
+from collections import defaultdict
 
 from replayhub.catalog.settings import HubMember, StorageCap
 
@@ -44,6 +45,7 @@ class Change:
 
 class CapOracle:
     def __init__(self, payloads):
+        self.stored_sizes = defaultdict(set)  # By ID, of its adds. A hub counts the largest that it has applied.
         self._payloads = payloads
         self._changes = {}  # By record.
         self._victim_ids = set()  # Of every cap prune so far, whichever hubs have heard of it.
@@ -96,7 +98,7 @@ class CapOracle:
 
     def _adopt_change(self, change, caps, dead_caps, pruned_ids):
         """A lower limit needs no consent if the segments that were saved before `change` fit it."""
-        needed_bytes = self._count_bytes(change.saved_ids - pruned_ids) / PRUNE_THRESHOLD_FACTOR
+        needed_bytes = self._count_bytes(change.saved_ids - pruned_ids, min) / PRUNE_THRESHOLD_FACTOR
         limit_bytes = compute_limit(caps)
         if change.is_dead_removal:  # The hub keeps its share.
             retained_caps = {name: (dead_caps | caps).get(name, 0) for name in change.previous_caps}
@@ -117,7 +119,7 @@ class CapOracle:
 
     def find_violation(self, victim_ids, live_ids, settings):
         """Return why a hub that has applied `live_ids` and `settings` may not prune `victim_ids`, or None."""
-        largest_bytes = max(len(self._payloads[segment_id]) for segment_id in victim_ids)
+        largest_bytes = max(self._count_bytes([segment_id]) for segment_id in victim_ids)
         retainable_bytes = self._count_bytes(live_ids - set(victim_ids)) + largest_bytes
         if retainable_bytes <= (limit_bytes := compute_limit(get_active_caps(settings))):
             return f"although {retainable_bytes} bytes fit the limit of {limit_bytes:.0f}"
@@ -134,5 +136,5 @@ class CapOracle:
         self._victim_ids |= new_ids
         return self.find_violation(new_ids, remaining_ids, settings) if new_ids else None
 
-    def _count_bytes(self, segment_ids):
-        return sum(len(self._payloads[segment_id]) for segment_id in segment_ids)
+    def _count_bytes(self, segment_ids, select_size=max):
+        return sum(select_size(self.stored_sizes[item] or [len(self._payloads[item])]) for item in segment_ids)

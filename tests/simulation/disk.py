@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.store.volume import DiskError, FileStatus
+from tests.harness.stored_files import decode_stored_file
 
 FREE_BYTES = 10**12
 
@@ -21,11 +22,13 @@ class Inode:
 
     def read_segment(self):
         """Return the bytes that the file's ID hashes. Every check of a file's content uses this method."""
-        return self.data
+        return decode_stored_file(self.data)
 
-    def flip_bit(self):
-        """Damage the last byte, which no header check reads."""
-        self.data = self.data[:-1] + bytes([self.data[-1] ^ 1])
+    def damage_byte(self, offset=-1):
+        """Increment one byte, so that a second call does not undo the first. No header check reads the last one."""
+        data = bytearray(self.data)
+        data[offset] = (data[offset] + 1) % 256
+        self.data = bytes(data)
 
 
 @dataclass

@@ -261,7 +261,7 @@ class FaultInjector:
                 if self._generator.random() < 0.3:
                     directory.names.pop(name, None)
                 elif inode := directory.names.get(name):
-                    inode.data = inode.data[:-1] + bytes([(inode.data[-1] + 1) % 256])
+                    inode.damage_byte(self._generator.choice([-1, self._generator.randrange(len(inode.data))]))
 
     async def inject_damaged_row(self):
         machine = self._choose_machine()

@@ -86,6 +86,7 @@ class SimulatedChannel:
         return await self._wait_for_response(self._send_request(handle_call), timeout_seconds)
 
     async def put_segment(self, upload, chunks):
+        self._world.oracle.observe_upload(upload)
         body = Body(self._world, self._process.name, self._target_name, upload.size)
 
         async def handle_put(node, principal, send_response):
@@ -108,7 +109,8 @@ class SimulatedChannel:
     @contextlib.asynccontextmanager
     async def get_segment(self, segment_id, offset=0):
         async def handle_get(node, principal, send_response):
-            async with node.open_segment(principal, segment_id, as_stored=True) as source:
+            as_stored = self._process is not self._world.client_process  # Only nodes ask for stored files.
+            async with node.open_segment(principal, segment_id, as_stored=as_stored) as source:
                 self._world.counts["transfer: download resumed"] += offset > 0
                 body = Body(self._world, self._target_name, self._process.name, source.size - offset)
                 send_response((Download(source.size, body.read_chunks(), etag=source.etag), body))

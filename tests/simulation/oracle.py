@@ -39,6 +39,7 @@ def list_covered_ids(dots_by_id, heads):
 class Oracle:
     def __init__(self, world):
         self.payloads = {}
+        self.upload_sizes = defaultdict(list)  # By ID: the size of the stored file in each upload.
         self.saved_ids = set()
         self.pruned_ids = set()  # In effect on some node.
         self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
@@ -199,12 +200,25 @@ class Oracle:
                 is_attributed = add.site != "unknown" and add.agent != "replayhub-repair"
                 self.require(is_attributed, f"R4: {segment_id} is listed under {add.site}/{add.agent}")
                 self._add_dots[segment_id].add(dot)
+                self._observe_add_sizes(add)
                 self._world.counts["R8: add after its prune"] += segment_id in self.pruned_ids
                 self._world.counts["R14: duplicate add"] += len(self._add_dots[segment_id]) > 1
+
+    def _observe_add_sizes(self, add):
+        if payload := self.payloads.get(add.id):
+            is_known = add.stored_size in [len(payload), *self.upload_sizes[add.id]]
+            self.require(is_known and add.size == len(payload), f"R10: the add of {add.id} has a wrong size")
+        self._caps.stored_sizes[add.id].add(add.stored_size)
+        self._world.counts["compression: add of a compressed file"] += add.stored_size < add.size
+
+    def observe_upload(self, upload):
+        self.upload_sizes[upload.id].append(upload.size)
 
     def observe_saved(self, segment_id):
         self._world.counts["R4: saved again" if segment_id in self.saved_ids else "R4: saved"] += 1
         self.saved_ids.add(segment_id)
+        files = {inode.data for hub in self._world.hubs if (inode := hub.disk.durable.names.get(segment_id))}
+        self._world.counts["compression: different files of one ID"] += len(files) > 1
         if segment_id not in self.pruned_ids:
             record_count = max(
                 (self.count_record_copies(*dot) for dot in self._add_dots.get(segment_id, ())), default=0

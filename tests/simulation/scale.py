@@ -22,6 +22,9 @@ PROPORTIONAL_CONSTANTS = [
 ]
 # A size threshold lies within the range of the agents' segments, so that a run has segments on both of its sides.
 FIXED_CONSTANTS = {
+    "segment.header.MAX_HEADER_BYTES": 320,
+    "store.compression.MIN_COMPRESSED_SEGMENT_BYTES": 750,
+    "store.compression.MIN_SAMPLE_BYTES": 512,
     "store.files.MAX_TRANSFER_BLOCK_COUNT": 2,
     "store.small_segments.MAX_SMALL_SEGMENT_BYTES": 900,
     "hub.replication.repair.MIN_DEFERRABLE_BYTES": 901,

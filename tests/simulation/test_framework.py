@@ -3,11 +3,15 @@
 import asyncio
 import contextlib
 import logging
+from collections import Counter
 
 import pytest
 
 from replayhub.errors import ReplayHubError, UnreachableError
+from replayhub.node import segment_sources
+from replayhub.node.source_load import SourceLoad
 from replayhub.store import blocks, files
+from replayhub.store.incoming import IncomingSegment
 from replayhub.transport.messages.sync import Ping
 from tests.harness.scripted_world import run_script
 from tests.simulation import scale
@@ -75,6 +79,36 @@ def test_scaled_constants_apply_wherever_they_were_imported_and_are_restored():
     assert files.BLOCK_BYTES == len(blocks.allocate_block()) == scale.PRODUCTION_BLOCK_BYTES
 
 
+def test_seeds_run_the_code_for_large_and_compressed_segments(monkeypatch, caplog):
+    caplog.set_level(logging.CRITICAL)
+    counts = Counter()
+
+    def count_calls(owner, name):
+        function = getattr(owner, name)
+
+        def call_function(*arguments):
+            counts[name] += 1
+            return function(*arguments)
+
+        monkeypatch.setattr(owner, name, call_function)
+        return name
+
+    expected_names = [
+        count_calls(blocks, "allocate_block"),
+        count_calls(IncomingSegment, "wait_until_readable"),
+        count_calls(segment_sources, "_pass_through"),
+        count_calls(SourceLoad, "_estimate_cost"),
+        "transfer: download resumed",
+        "compression: add of a compressed file",
+        "compression: different files of one ID",
+    ]
+    for seed in range(20):  # A few usually suffice.
+        counts.update(run_simulation(seed, block_bytes=BLOCK_BYTES, hub_count=3))
+        if not (missing_names := [name for name in expected_names if not counts[name]]):
+            break
+    assert not missing_names
+
+
 def record_faults(monkeypatch, seed, *, has_extra_messages):
     """Return the time, kind and generator state of each fault at its start, and the run's step count."""
     faults = []
@@ -110,7 +144,7 @@ def record_faults(monkeypatch, seed, *, has_extra_messages):
         patches.setattr(FaultInjector, "_run_fault", run_fault)
         patches.delattr(FaultInjector, "inject_membership_change")  # These change which machines a fault can select.
         patches.delattr(FaultInjector, "inject_loss_of_isolated_region")
-        return faults, run_simulation(seed, run_scenario)["steps"]
+        return faults, run_simulation(seed, run_scenario, block_bytes=BLOCK_BYTES)["steps"]
 
 
 @pytest.mark.parametrize("seed", range(3))

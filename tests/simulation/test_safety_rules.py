@@ -4,14 +4,22 @@ import asyncio
 import contextlib
 
 import pytest
+import zstandard
 from msgspec.structs import replace
 
 from replayhub.catalog.settings import HubMember
-from replayhub.errors import HashMismatchError, ReplayHubError, SegmentPrunedError, UnavailableError
+from replayhub.errors import (
+    HashMismatchError,
+    InvalidRequestError,
+    ReplayHubError,
+    SegmentPrunedError,
+    UnavailableError,
+)
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.replication import VouchForReplicas
 from tests.harness.caps import SMALL_CAP, restart_hubs, save_at_site
 from tests.harness.scripted_world import list_segment_ids, run_script
+from tests.harness.stored_files import build_stored_file
 from tests.simulation.agent import yield_once
 
 
@@ -153,15 +161,31 @@ def test_hub_refuses_bytes_that_do_not_match_their_id():
     run_script(run_scenario)
 
 
+def test_hub_refuses_a_compressed_file_that_matches_its_checksum_but_not_its_id():
+    async def run_scenario(world):
+        upload = world.create_upload(0)
+        data = world.oracle.payloads[upload.id]
+        content = build_stored_file(data, zstandard.compress(data[:-1] + b"\xff"))
+        with pytest.raises(InvalidRequestError):
+            await send_second_copy(world, world.hubs[0], replace(upload, size=len(content)), yield_once(content))
+        assert not world.list_holders(upload.id)
+
+    run_script(run_scenario)
+
+
+@pytest.mark.parametrize("is_compressed", [False, True])
 @pytest.mark.parametrize("server", ["hub", "hub without space", "site", "site without space"])
-def test_node_never_forwards_the_whole_of_a_damaged_segment(server):
+def test_node_never_forwards_the_whole_of_a_damaged_segment(server, is_compressed):
     async def run_scenario(world):
         upload, site = world.create_upload(0), world.sites[0]
-        await upload_segment(world, world.hubs[0], upload)
+        content = world.oracle.payloads[upload.id]
+        content = build_stored_file(content) if is_compressed else content
+        channel = world.create_channel(world.hubs[0], site.name)
+        await channel.put_segment(replace(upload, size=len(content)), yield_once(content))
         await asyncio.sleep(5)
         world.oracle.has_unrepaired_loss = True
         for holder in (holders := world.list_holders(upload.id)):
-            holder.disk.durable.names[upload.id].flip_bit()
+            holder.disk.durable.names[upload.id].damage_byte()
         [hub] = (other for other in world.hubs if other not in holders)
         machine, token = (hub, site.name) if server.startswith("hub") else (site, None)
         for other in world.machines.values():

@@ -28,6 +28,7 @@ from tests.simulation.machine import Machine
 from tests.simulation.network import Network
 from tests.simulation.operator import OPERATOR_TOKEN, SimulatedOperator
 from tests.simulation.oracle import Oracle, ViolationError, list_live_adds
+from tests.simulation.payloads import vary_compression
 from tests.simulation.scale import scale_constants
 
 logger = logging.getLogger(__name__)
@@ -269,7 +270,8 @@ class World:
 
         def find_unsaved(*, needs_space):
             for segment_id in sorted(publishers.keys() - self.oracle.saved_ids - self.oracle.pruned_ids):
-                if can_save(publishers[segment_id], len(self.oracle.payloads[segment_id]) if needs_space else 0):
+                sizes = self.oracle.upload_sizes[segment_id] or [len(self.oracle.payloads[segment_id])]
+                if can_save(publishers[segment_id], sizes[-1] if needs_space else 0):
                     yield f"Liveness: {segment_id} of {publishers[segment_id].name} is not saved"
 
         try:
@@ -353,10 +355,13 @@ class World:
 
 def run_simulation(seed, run_scenario=World.run_scenario, world_class=World, **fixed_parameters):
     """Run one seed and return its event counts, or raise the first violation."""
-    block_bytes = fixed_parameters.setdefault("block_bytes", random.Random(f"{seed}/block").choice(BLOCK_SIZES))
+    if run_scenario is World.run_scenario:  # A script's sizes assume the constants of production.
+        fixed_parameters.setdefault("block_bytes", random.Random(f"{seed}/block").choice(BLOCK_SIZES))
+    block_bytes = fixed_parameters.get("block_bytes")
     # Simulated segments are small. With an odd seed, they move to their homes as large ones do.
     with (
         scale_constants(block_bytes),
+        vary_compression(random.Random(f"{seed}/compression")) if block_bytes else contextlib.nullcontext(),
         patch.object(repair, "MIN_DEFERRABLE_BYTES", 0 if seed % 2 else repair.MIN_DEFERRABLE_BYTES),
         tempfile.TemporaryDirectory(prefix="replayhub-simulation-", dir="/dev/shm") as directory,
     ):
