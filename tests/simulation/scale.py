@@ -1,7 +1,6 @@
 """Scales the product's byte constants down, so that a segment of 1 kB takes the code paths of a large one."""
 
 import contextlib
-import importlib
 import sys
 from collections import deque
 from unittest.mock import patch
@@ -24,7 +23,6 @@ PROPORTIONAL_CONSTANTS = [
 FIXED_CONSTANTS = {
     "segment.header.MAX_HEADER_BYTES": 320,
     "store.compression.MIN_COMPRESSED_SEGMENT_BYTES": 750,
-    "store.compression.MIN_SAMPLE_BYTES": 512,
     "store.files.MAX_TRANSFER_BLOCK_COUNT": 2,
     "store.small_segments.MAX_SMALL_SEGMENT_BYTES": 900,
     "hub.replication.repair.MIN_DEFERRABLE_BYTES": 901,
@@ -32,8 +30,9 @@ FIXED_CONSTANTS = {
 
 
 def get_constant(path):
+    """Return None if the constant has moved. One test then fails, instead of every seed."""
     module_name, _, name = path.rpartition(".")
-    return getattr(importlib.import_module(f"replayhub.{module_name}"), name)
+    return getattr(sys.modules.get(f"replayhub.{module_name}"), name, None)
 
 
 @contextlib.contextmanager
@@ -42,12 +41,15 @@ def scale_constants(block_bytes):
     with contextlib.ExitStack() as stack:
         if block_bytes:
             factor = block_bytes / PRODUCTION_BLOCK_BYTES
-            values = {path: round(get_constant(path) * factor) for path in PROPORTIONAL_CONSTANTS} | FIXED_CONSTANTS
+            values = {path: round((get_constant(path) or 0) * factor) for path in PROPORTIONAL_CONSTANTS}
+            values |= FIXED_CONSTANTS
             values["store.blocks._free_mappings"] = deque(maxlen=8)  # The pool must not mix block sizes.
             modules = [module for name, module in sys.modules.items() if name.startswith("replayhub.")]
             for path, value in values.items():
                 name, original = path.rpartition(".")[2], get_constant(path)
                 for module in modules:
-                    if vars(module).get(name) is original:  # Also where it was imported by name.
+                    if (
+                        original is not None and vars(module).get(name) is original
+                    ):  # Also where it was imported by name.
                         stack.enter_context(patch.object(module, name, value))
         yield

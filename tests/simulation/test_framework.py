@@ -79,6 +79,12 @@ def test_scaled_constants_apply_wherever_they_were_imported_and_are_restored():
     assert files.BLOCK_BYTES == len(blocks.allocate_block()) == scale.PRODUCTION_BLOCK_BYTES
 
 
+def test_every_scaled_constant_exists():
+    assert not [
+        path for path in [*scale.PROPORTIONAL_CONSTANTS, *scale.FIXED_CONSTANTS] if not scale.get_constant(path)
+    ]
+
+
 def test_seeds_run_the_code_for_large_and_compressed_segments(monkeypatch, caplog):
     caplog.set_level(logging.CRITICAL)
     counts = Counter()
