@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from replayhub.cli.options import (
     TIME,
+    F,
     check_time_range,
     create_name_type,
     create_timeout_option,
@@ -33,16 +34,31 @@ from replayhub.units import format_size
 _format_size = functools.lru_cache(4096)(format_size)  # The segments of one task tend to have one size.
 
 
+def selector_options(function: F) -> F:
+    options = [
+        tasks_option,
+        sites_option,
+        click.option(
+            "--agent",
+            "agents",
+            type=create_name_type("agent"),
+            multiple=True,
+            help="Select only this agent name. Repeatable.",
+        ),
+        click.option(
+            "--since", type=TIME, help="Select only segments saved at or after this ISO 8601 time (default UTC)."
+        ),
+        click.option("--until", type=TIME, help="Select only segments saved before this time."),
+    ]
+    for option in reversed(options):
+        function = option(function)
+    return function
+
+
 @click.command("list")
 @kit_option
 @hub_option
-@tasks_option
-@sites_option
-@click.option(
-    "--agent", "agents", type=create_name_type("agent"), multiple=True, help="Select only this agent name. Repeatable."
-)
-@click.option("--since", type=TIME, help="Select only segments saved at or after this ISO 8601 time (default UTC).")
-@click.option("--until", type=TIME, help="Select only segments saved before this time.")
+@selector_options
 @create_timeout_option("30s", "each page")
 @json_option
 def command(
@@ -61,6 +77,23 @@ def command(
 
     Each line has a segment's ID, time, size, task and SITE/AGENT. Fails if the hub is not ready.
     """
+    format_entry = format_json if as_json else _format_entry
+    for entries in iterate_selected_pages(kit_path, hub_name, tasks, sites, agents, since, until, timeout_seconds):
+        sys.stdout.write("".join([f"{format_entry(entry)}\n" for entry in entries]))
+        sys.stdout.flush()
+
+
+def iterate_selected_pages(
+    kit_path: Path,
+    hub_name: str | None,
+    tasks: tuple[str, ...],
+    sites: tuple[str, ...],
+    agents: tuple[str, ...],
+    since: float | None,
+    until: float | None,
+    timeout_seconds: float,
+) -> Iterator[list[SegmentEntry]]:
+    """Yield what `selector_options` select. Raise NotFoundError for a name that is probably misspelled."""
     check_time_range(since, until)
     client = NetworkClient(load_kit(kit_path), timeout_seconds)
     client.check_site_names(sites)
@@ -73,11 +106,9 @@ def command(
     # An agent's kit knows the other sites only from their segments.
     unknown_sites = set(sites) - {client.site_status.name} if client.site_status else set()
     segment_filter = SegmentFilter(list(tasks) or None, list(sites) or None, list(agents) or None, since, until)
-    format_entry = format_json if as_json else _format_entry
     for entries in _iterate_possible_matches(hub, segment_filter):
-        sys.stdout.write("".join([f"{format_entry(entry)}\n" for entry in entries]))
+        yield entries
         unknown_sites.difference_update(entry.site for entry in entries)
-    sys.stdout.flush()
     if unknown_sites:
         raise NotFoundError(f"No segment matches --site {min(unknown_sites)}. Only admin.toml can check its spelling.")
 

@@ -72,6 +72,17 @@ class Reader:
             lambda: self._read_delivery(self._connection.call_once(request, deadline), progress), deadline
         )
 
+    def get_listed_segment(self, segment_id: str) -> Segment:
+        """Like `get_segment`, for a segment that a hub lists: it waits until the site lists it too."""
+
+        def read_once_listed() -> Segment:
+            try:
+                return self.get_segment(segment_id)
+            except NotFoundError as error:
+                raise UnavailableError(str(error)) from error
+
+        return self._connection.retry(read_once_listed)
+
     def find_excluded(self, segment_ids: Iterable[str], *, may_be_incomplete: bool = False) -> set[str]:
         """Return those of `segment_ids` that are pruned, or that this reader's agent has rejected.
 
