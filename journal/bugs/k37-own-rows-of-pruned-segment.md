@@ -22,3 +22,5 @@ No fix exists for copies. Publish the same arrays under two tasks, import a copy
 segment. The buffer, the arguments and the catalog are identical whichever segment was copied. The rows must go in one history,
 and stay in the other, where the agent has committed them and would never get them again (P3). Refusing plain arrays would break
 programs that follow the manual of 0.1.0. This is an argument; no further code was tried.
+
+A caller that knows the source can pass it as `segment_id` to `import_transitions`, which also covers transformed arrays.

@@ -131,3 +131,13 @@ def test_buffer_that_the_previous_release_saved_keeps_its_origins():
     assert export_values(buffer) == [0, 4, 10, 20, 1, 5, 11, 21]
     remove_segments(buffer, imported_id)
     assert export_values(buffer) == [0, 4, 20, 1, 5, 21]
+
+
+def test_transformed_rows_follow_the_segment_id_of_their_import():
+    buffer, segment_id = create_buffer(10), "a" * 64
+    import_transitions(buffer, create_transitions(1, 2), segment_id=segment_id)
+    import_values(buffer, [5])
+    with pytest.raises(InvalidRequestError):
+        import_transitions(buffer, create_transitions(1, 2), segment_id="misspelled")
+    remove_segments(buffer, segment_id)
+    assert export_values(buffer) == [5]

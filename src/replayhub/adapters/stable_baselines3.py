@@ -25,6 +25,7 @@ from replayhub.client.array_origins import find_source_id, track_publications
 from replayhub.client.interrupts import run_uninterrupted
 from replayhub.client.segments import Segment
 from replayhub.errors import InvalidRequestError, InvalidSegmentError
+from replayhub.names import validate_segment_id
 from replayhub.segment.encoding import flatten_columns, nest_columns
 from replayhub.segment.header import NAME_SEPARATOR
 
@@ -117,19 +118,24 @@ def export_transitions(buffer: ReplayBuffer, row_count: int, *, allow_imported: 
     return nest_columns(columns.items())
 
 
-def import_transitions(buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any]) -> None:
+def import_transitions(
+    buffer: ReplayBuffer, arrays: Segment | Mapping[str, Any], *, segment_id: str | None = None
+) -> None:
     """Append the rows of `arrays`. If they do not fit the buffer's spaces, raise InvalidSegmentError without effect.
 
-    Pass a `Segment` or its `arrays`, so that `remove_pruned` can find its rows. The last step is padded to `n_envs`
-    rows, and `buffer.sample` skips the padding. A full buffer overwrites its oldest rows.
+    So that `remove_pruned` can find the rows, pass a `Segment` or its `arrays`, or the `segment_id` of arrays that were
+    copied or transformed. The last step is padded to `n_envs` rows, and `buffer.sample` skips the padding. A full
+    buffer overwrites its oldest rows.
     """
     _check_supported(buffer)
-    segment_id, source = (arrays.id, arrays.arrays) if isinstance(arrays, Segment) else (None, arrays)
+    if segment_id is not None:
+        segment_id = str(validate_segment_id(segment_id))
+    segment_id, source = (arrays.id, arrays.arrays) if isinstance(arrays, Segment) else (segment_id, arrays)
     try:
         source_columns = dict(flatten_columns(source))
         columns = _convert_columns(buffer, source_columns)
     except InvalidSegmentError as error:
-        raise InvalidSegmentError(f"Cannot import {arrays if segment_id else 'the arrays'}. {error}") from None
+        raise InvalidSegmentError(f"Cannot import {'the arrays' if source is arrays else arrays}. {error}") from None
     segment_id = segment_id or find_source_id(source_columns[name] for name in columns)
     first_row = max(0, len(columns["reward"]) - buffer.buffer_size * buffer.n_envs)
     rows, is_last, padding_counts = _arrange_rows(len(columns["reward"]) - first_row, buffer.n_envs)
