@@ -17,8 +17,10 @@ import click
 import psutil
 from blake3 import blake3
 
+from benchmarks.rounds.payloads import Columns
 from benchmarks.rounds.probe import LOOPBACK_HOST
 from replayhub.deployment.local_network import reserve_ports
+from replayhub.segment.encoding import encode_segment
 
 T = TypeVar("T")
 
@@ -34,6 +36,11 @@ class StoreClient(Protocol):
         """Return a function that saves `data` durably and returns its key. Only that function is timed."""
 
     def download_object(self, key: str, write_chunk: Callable[[bytes], object]) -> None: ...
+
+
+def serialize_columns(columns: Columns) -> bytes:
+    """Return a segment file, which `decode_arrays` reads without a copy."""
+    return b"".join(encode_segment(columns, "task").buffers)
 
 
 def download_verified(

@@ -14,12 +14,11 @@ from pathlib import Path
 from typing import BinaryIO, TypeVar
 
 import click
-import safetensors.numpy
 from blake3 import blake3
 
 from benchmarks.peers.garage import Garage, GarageClient, ThreeCopyGarage
 from benchmarks.peers.seaweedfs import FilerClient, SeaweedCluster
-from benchmarks.peers.store import PEER_COUNT, download_verified, retry_call
+from benchmarks.peers.store import PEER_COUNT, download_verified, retry_call, serialize_columns
 from benchmarks.rounds.payloads import Columns
 from benchmarks.rounds.plan import Plan
 from benchmarks.rounds.system import Nodes
@@ -65,7 +64,7 @@ class DownloadingClient:
         self._seen_keys: set[str] = set()
 
     def encode_payload(self, columns: Columns) -> memoryview:
-        return memoryview(safetensors.numpy.save(dict(columns)))
+        return memoryview(serialize_columns(columns))
 
     def save_payload(self, payload: memoryview, task: str, on_queued: Callable[[], None]) -> str:
         key = f"{time.time_ns()}.{blake3(payload, max_threads=HASH_THREAD_COUNT).hexdigest()}{self._own_suffix}"

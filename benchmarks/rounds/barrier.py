@@ -12,7 +12,6 @@ from benchmarks.rounds.plan import Plan
 from benchmarks.rounds.probe import get_listen_address
 
 START_TIMEOUT_SECONDS = 300.0
-START_DELAY_SECONDS = 1.0
 RETRY_SECONDS = 0.2
 TIME_FORMAT = struct.Struct("!d")
 
@@ -41,9 +40,11 @@ class Barrier:
         for connection in self._connections:
             connection.close()
 
-    def agree_on_start_time(self, earliest_unix_time: float) -> float:
+    def agree_on_start_time(self, earliest_unix_time: float, delay_seconds: float = 1.0) -> float:
         """Return the same Unix time on every host, once all are ready. So a late host delays a run, and voids none."""
-        return self._release_hosts(earliest_unix_time) if self._is_coordinator else self._request_start_time()
+        if self._is_coordinator:
+            return self._release_hosts(earliest_unix_time, delay_seconds)
+        return self._request_start_time()
 
     def wait_for_hosts(self, deadline: float) -> None:
         """Wait until every host that is still connected has made this call, or until the Unix time `deadline`."""
@@ -74,7 +75,7 @@ class Barrier:
             time.sleep(RETRY_SECONDS)
         raise click.ClickException(f"{address[0]} did not start the run in {START_TIMEOUT_SECONDS:g} s. See its log.")
 
-    def _release_hosts(self, earliest_unix_time: float) -> float:
+    def _release_hosts(self, earliest_unix_time: float, delay_seconds: float) -> float:
         late_hosts = self._plan.hosts - {self._host}
         address = get_listen_address(self._host, self._plan.barrier_port)
         with socket.create_server(address, backlog=socket.SOMAXCONN) as server:
@@ -87,7 +88,7 @@ class Barrier:
                         late_hosts.discard(reader.readline().strip())
             except TimeoutError as error:
                 raise click.ClickException(f"These hosts are not ready: {', '.join(sorted(late_hosts))}.") from error
-        start_unix_time = max(earliest_unix_time, time.time() + START_DELAY_SECONDS)
+        start_unix_time = max(earliest_unix_time, time.time() + delay_seconds)
         for connection in self._connections:
             connection.sendall(TIME_FORMAT.pack(start_unix_time))
         return start_unix_time

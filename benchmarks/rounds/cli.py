@@ -18,7 +18,7 @@ from benchmarks.rounds.analysis import group_runs
 from benchmarks.rounds.figures import collect_figures
 from benchmarks.rounds.host import check_disk_space, run_host
 from benchmarks.rounds.payloads import write_volume
-from benchmarks.rounds.plan import BYTES_PER_MEGABIT, Plan
+from benchmarks.rounds.plan import BYTES_PER_MEGABIT, PLAN_FILE_NAME, Plan
 from benchmarks.rounds.probe import LOOPBACK_HOST
 from benchmarks.rounds.profiles import PAYLOAD_NAMES, PROFILES, Workload, create_workload
 from benchmarks.rounds.records import RecordsFile, read_records, write_records
@@ -32,7 +32,6 @@ from replayhub.deployment.inventory import DEFAULT_BASE_PORT
 from replayhub.deployment.local_network import reserve_ports
 from replayhub.units import parse_duration, parse_rate, parse_size
 
-PLAN_FILE_NAME = "plan.json"
 TOPOLOGY_FILE_NAME = "topology.json"
 COUNT = click.IntRange(min=1)
 POSITIVE = click.FloatRange(min=0, min_open=True)

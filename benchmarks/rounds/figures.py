@@ -18,6 +18,7 @@ Window = tuple[float, float]
 
 MIN_ROUND_COUNT = 1000
 LISTED_ROW_COUNT = 5
+KEEPING_UP_GROUP = "sites that can keep up"
 ROUND_FIGURES = {
     "turnaround": "total_seconds",
     "(a) saved": "save_seconds",
@@ -38,6 +39,7 @@ class AnalyzedRun:
         self.hub_rate = self.hub_rate or run.plan.hubs[0].egress_rate
         self.bound = FluidBound(run.plan, run.stored_sizes, self.hub_rate)
         self.site_bound = FluidBound(run.plan, run.stored_sizes, math.inf)
+        self.overloaded_sites = self.bound.list_overloaded_sites()
         self.shares = TimeShares(run, self.hub_rate)
         self.turnarounds = list(run.compute_turnarounds())
 
@@ -66,20 +68,22 @@ def collect_times(runs: Sequence[AnalyzedRun], windows: Sequence[Window]) -> tup
     """Return the table of rounds and the table of segments."""
     labels = {f"{start:g} to {end:g} s": (start, end) for start, end in windows}
     phases = [phase.name for phase in runs[0].plan.phases if phase.name != WARMUP_PHASE]
-    all_groups = ["all", *(phases if len(phases) > 1 else ()), *labels]
+    all_groups = ["all", *(phases if len(phases) > 1 else ()), *labels, KEEPING_UP_GROUP]
     rounds, segments = Series(all_groups), Series(all_groups)
     for item in runs:
         for measured in item.turnarounds:
             entry = measured.round
             groups = ["all", *([entry.phase] if len(phases) > 1 else ())]
             groups += [label for label, (start, end) in labels.items() if start <= entry.end_time < end]
+            if item.overloaded_sites and entry.site not in item.overloaded_sites:
+                groups.append(KEEPING_UP_GROUP)
             rows = measured, item.bound.compute_turnaround(entry), item.site_bound.compute_turnaround(entry)
             for figure, field in ROUND_FIGURES.items():
                 rounds.add_values(groups, figure, *(getattr(row, field) for row in rows))
             rounds.add_values(["all"], "(b) until the site had them", *(row.site_seconds for row in rows))
             for index in entry.segment_indexes:
                 for figure, *values in generate_segment_times(item, index):
-                    segments.add_values(groups, figure, *values)
+                    segments.add_values([group for group in groups if group != KEEPING_UP_GROUP], figure, *values)
         for pull in item.run.records.pulls:
             rounds.add_values(["all"], "start delay", pull.start_time - item.plan.rounds[pull.index].end_time)
         for seconds in item.run.compute_listing_lags():
@@ -216,10 +220,7 @@ def collect_figures(runs: Sequence[Run], hub_rate: float | str | None = None, wi
     round_rows, segment_rows = collect_times(analyzed_runs, windows)
     rounds = [(item, row) for item in analyzed_runs for row in item.turnarounds]
     slowest_rounds = sorted(rounds, key=lambda pair: -pair[1].total_seconds)[:LISTED_ROW_COUNT]
-    overloaded_sites = [item.bound.list_overloaded_sites() for item in analyzed_runs]
-    violations = [
-        text for run, sites in zip(runs, overloaded_sites, strict=True) for text in run.find_violations(sites)
-    ]
+    violations = [text for item in analyzed_runs for text in item.run.find_violations(item.overloaded_sites)]
     return {
         "release": runs[0].release,
         "workload": runs[0].plan.workload,
@@ -228,7 +229,7 @@ def collect_figures(runs: Sequence[Run], hub_rate: float | str | None = None, wi
         "violations": violations,
         "failed_calls": [error for run in runs for error in run.records.errors],
         "hosts_without_records": [host for run in runs for host in sorted(run.missing_hosts)],
-        "overloaded_sites": [site for sites in overloaded_sites for site in sites],
+        "overloaded_sites": [site for item in analyzed_runs for site in item.overloaded_sites],
         "runs": list(map(describe_run, analyzed_runs)),
         "rounds": round_rows,
         "segments": segment_rows,

@@ -119,7 +119,8 @@ def run_host(
         receive_replies(pipes)
         monitor = Monitor(plan, host, nodes, find_interface(plan, host), agent_ids)
         barrier = stack.enter_context(Barrier(plan, host))
-        clock = RunClock(barrier.agree_on_start_time(earliest_unix_time))
+        clock = RunClock(barrier.agree_on_start_time(earliest_unix_time, nodes.start_delay_seconds))
+        nodes.start_load(clock)
 
         executor = stack.enter_context(ThreadPoolExecutor())
         stack.callback(stop_event.set)

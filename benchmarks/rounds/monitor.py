@@ -21,11 +21,12 @@ def read_cpu_seconds(process_id: int) -> float:
 
 def read_process_counters(process_id: int) -> tuple[float, float, float, bool]:
     """Return `cpu_seconds`, `loop_seconds`, `runnable_seconds` and `is_on_disk` of a `Sample`."""
-    directory, is_on_disk = Path(f"/proc/{process_id}"), False
-    running_nanoseconds, runnable_nanoseconds, _ = map(int, (directory / "schedstat").read_bytes().split())
-    for thread_directory in (directory / "task").iterdir():
+    thread_counters, is_on_disk = [(0, 0, 0)], False
+    for directory in Path(f"/proc/{process_id}/task").iterdir():
         with contextlib.suppress(OSError):  # The thread has exited.
-            is_on_disk |= b") D " in (thread_directory / "stat").read_bytes()
+            thread_counters.append(tuple(map(int, (directory / "schedstat").read_bytes().split())))
+            is_on_disk |= b") D " in (directory / "stat").read_bytes()
+    running_nanoseconds, runnable_nanoseconds, _ = max(thread_counters)
     return read_cpu_seconds(process_id), running_nanoseconds / 1e9, runnable_nanoseconds / 1e9, is_on_disk
 
 

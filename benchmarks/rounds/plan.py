@@ -7,6 +7,7 @@ import msgspec
 from benchmarks.rounds.profiles import Workload
 
 PROPAGATION_SECONDS = 5.0  # A round requires the segments saved at least this long before its end.
+PLAN_FILE_NAME = "plan.json"
 WARMUP_PHASE = "warmup"
 BYTES_PER_MEGABIT = 125_000
 

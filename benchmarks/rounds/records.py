@@ -53,8 +53,8 @@ class Sample(msgspec.Struct, array_like=True, gc=False):
     sent_bytes: int  # Of the host's interface.
     received_bytes: int
     cpu_seconds: float  # Of all threads.
-    loop_seconds: float  # CPU time of the main thread.
-    runnable_seconds: float  # For how long the main thread waited for a core.
+    loop_seconds: float  # CPU time of the busiest thread, which is normally the event loop.
+    runnable_seconds: float  # For how long that thread waited for a core.
     agent_cpu_seconds: float
     is_on_disk: bool  # A thread is in uninterruptible sleep.
 

@@ -10,7 +10,7 @@ import click
 
 from benchmarks.rounds.payloads import Columns
 from benchmarks.rounds.plan import Plan
-from benchmarks.rounds.records import Records
+from benchmarks.rounds.records import Records, RunClock
 
 
 class Client(Protocol):
@@ -32,8 +32,13 @@ class Client(Protocol):
 class Nodes:
     """The running nodes of one host. A system overrides what it supports, and the report omits the other figures."""
 
+    start_delay_seconds = 1.0  # From `start_load` to the start of the schedule.
+
     def __init__(self) -> None:
         self.records = Records()
+
+    def start_load(self, clock: RunClock) -> None:
+        """Called once every agent of the run has encoded its payloads."""
 
     def get_process_id(self, name: str) -> int | None:
         """Return the ID of the node's process, if that is running."""

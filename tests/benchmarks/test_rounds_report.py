@@ -96,6 +96,7 @@ def test_site_whose_link_cannot_carry_the_load_may_end_with_a_backlog(file):
     file.records.deliveries["reader"].pop()
     figures = collect_figures(group_runs(add_second_host(file)))
     assert (figures["violations"], figures["overloaded_sites"]) == ([], ["site-2"])
+    assert get_row(figures, "rounds", "turnaround", "sites that can keep up")["count"] == 1
 
 
 def test_report_pools_runs(file, capsys):
