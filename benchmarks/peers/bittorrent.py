@@ -29,7 +29,8 @@ from benchmarks.rounds.records import RunClock
 from benchmarks.rounds.system import Nodes
 from replayhub.segment.encoding import decode_arrays
 
-FULL_SIZE_PIECE_BYTES = 1 << 20
+PIECE_COUNT = 32
+MAX_PIECE_BYTES = 1 << 20
 MIN_PIECE_BYTES = 1 << 14
 
 
@@ -42,7 +43,8 @@ class BitTorrentClient:
     def encode_payload(self, columns: Columns) -> int:
         """Write the segment's file and its torrent, so that neither is timed."""
         index, data = get_segment_index(columns), serialize_columns(columns)
-        piece_bytes = max(MIN_PIECE_BYTES, 2 ** round(math.log2(FULL_SIZE_PIECE_BYTES * self._plan.workload.scale)))
+        # libtorrent drops a peer that announces a torrent's only piece, and takes up to a second to reconnect.
+        piece_bytes = min(MAX_PIECE_BYTES, max(MIN_PIECE_BYTES, 2 ** round(math.log2(len(data) / PIECE_COUNT))))
         hashes = (
             hashlib.sha1(data[start : start + piece_bytes]).digest() for start in range(0, len(data), piece_bytes)
         )
