@@ -72,11 +72,11 @@ def measure_slow_preferred_hub(megabits):
     return max(time_transfers(world, site, Direction.UPLOAD, 10_000_000) for _ in range(10))
 
 
-def measure_closing_tunnels(direction):
-    world, site = create_world(10 * MEGABIT)
+def measure_closing_tunnels(direction, megabits=10, size=SIZE):
+    world, site = create_world(megabits * MEGABIT)
     for time in range(20, 1000, 20):
         world.clock.call_at(time, site.close_connections)
-    return time_transfers(world, site, direction)
+    return time_transfers(world, site, direction, size)
 
 
 def measure_lossy_link(direction):

@@ -133,7 +133,7 @@ class Node(Host):
     def _add_transfer(self, segment, direction, priority, hubs, relays=(), is_growing=False):
         peers = self.list_peers(hubs)
         event = events.AddTransfer(
-            (segment, direction), segment.id, direction, segment.size, priority, peers, relays, is_growing
+            (segment, direction), segment.id, direction, segment.size, priority, peers, relays, is_growing=is_growing
         )
         self.submit_event(event)
 

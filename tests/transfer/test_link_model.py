@@ -24,6 +24,11 @@ def test_transfer_resumes_after_a_proxy_closes_its_tunnels(direction):
 
 
 @pytest.mark.parametrize("direction", Direction)
+def test_ranges_shrink_if_none_ends_before_its_tunnel_closes(direction):
+    assert faults.measure_closing_tunnels(direction, megabits=0.5, size=4_000_000)[0] <= 200
+
+
+@pytest.mark.parametrize("direction", Direction)
 def test_lossy_link_gets_several_connections(direction):
     assert faults.measure_lossy_link(direction)[0] <= 2
 
@@ -56,7 +61,8 @@ def test_recovered_hub_becomes_the_source_again():
     world.hubs[0].is_frozen = True
     faults.time_transfers(world, site, Direction.DOWNLOAD)
     world.hubs[0].is_frozen = False
-    faults.time_transfers(world, site, Direction.DOWNLOAD)
+    for _ in range(2):  # A probe clears the suspicion, and then the hub's window grows from that sample.
+        assert faults.time_transfers(world, site, Direction.DOWNLOAD)[0] < 0.4
     sent_bytes = world.hubs[0].egress.byte_count
     faults.time_transfers(world, site, Direction.DOWNLOAD)
-    assert world.hubs[0].egress.byte_count - sent_bytes >= 0.9 * faults.SIZE
+    assert world.hubs[0].egress.byte_count - sent_bytes == faults.SIZE

@@ -16,12 +16,13 @@ from replayhub.transfer.events import (
     RangeFailed,
     RangeReadable,
     SendRequest,
+    SetPaused,
     SetPriority,
     Version,
 )
 from replayhub.transfer.flow_control import MAX_REQUEST_COUNT, MIN_TIMEOUT_SECONDS, RANGE_BYTES
 from replayhub.transfer.invariants import check_invariants
-from replayhub.transfer.planner import Planner
+from replayhub.transfer.planner import MAX_BUSY_SECONDS, Planner
 from replayhub.transfer.state import MAX_FAILURE_COUNT
 
 SIZE = 40_000_000
@@ -104,7 +105,8 @@ def test_timeout_races_one_range_and_only_a_lost_race_moves_the_others(direction
     driver = Driver()
     driver.submit_events(create_transfer(direction=direction))
     driver.submit_events(delay_seconds=MIN_TIMEOUT_SECONDS)
-    assert [part[2:] for part in driver.list_ranges("b")] == [driver.list_ranges("a")[0][2:]]
+    [rival] = driver.list_ranges("b")
+    assert (rival[2:] in [part[2:] for part in driver.list_ranges("a")]) == (direction is Direction.UPLOAD)
     driver.complete_ranges(winner)
     assert driver.list_ranges(winner)
     assert ("a" in driver.planner.list_suspects(direction)) == (winner == "b")
@@ -159,6 +161,31 @@ def test_growing_upload_sends_only_readable_bytes():
     assert driver.submit_events(create_transfer(direction=Direction.UPLOAD, is_growing=True)) == []
     driver.submit_events(RangeReadable("x", RANGE_BYTES, RANGE_BYTES + 65536))
     assert [part[2:] for part in driver.list_ranges()] == [(RANGE_BYTES, RANGE_BYTES + 65536)]
+
+
+def test_paused_transfer_starts_no_range():
+    driver = Driver()
+    driver.submit_events(create_transfer())
+    driver.submit_events(SetPaused("x", is_paused=True))
+    driver.complete_ranges()
+    assert driver.list_ranges() == []
+    driver.submit_events(SetPaused("x", is_paused=False))
+    assert driver.list_ranges()[0].start > 0
+
+
+def test_standby_hub_gets_no_diverted_range():
+    driver = Driver()
+    driver.submit_events(create_transfer(standby_names=frozenset("b")))
+    driver.fail_ranges(Failure.BUSY)
+    assert {request.peer for request in driver.requests} == {"a", "c"}
+
+
+def test_refusals_fail_a_transfer_only_after_a_long_time():
+    driver = Driver()
+    driver.submit_events(create_transfer())
+    while not driver.results:
+        driver.fail_ranges(Failure.BUSY, delay_seconds=0.1)
+    assert MAX_BUSY_SECONDS < driver.now < 2 * MAX_BUSY_SECONDS
 
 
 def test_small_upload_is_one_request():

@@ -56,6 +56,7 @@ class AddTransfer:
     priority: Priority
     hubs: tuple[Peer, ...]  # In order of preference.
     relays: tuple[Peer, ...] = ()  # May include this node, which then fetches its own ranges first.
+    standby_names: frozenset[str] = frozenset()  # Hubs that get ranges only while no other one is healthy.
     is_growing: bool = False  # An upload of a file that is still arriving sends only what RangeReadable has reported.
 
 
@@ -72,6 +73,14 @@ class RangeReadable:
 class SetPriority:
     key: Hashable
     priority: Priority
+
+
+@dataclass(frozen=True, slots=True)
+class SetPaused:
+    """A paused transfer starts no range. Its outstanding ones end within TARGET_DELAY_SECONDS or so."""
+
+    key: Hashable
+    is_paused: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -102,7 +111,9 @@ class FileVerified:
     is_correct: bool
 
 
-Event = AddTransfer | RangeReadable | SetPriority | CancelTransfer | RangeCompleted | RangeFailed | FileVerified
+Event = (
+    AddTransfer | RangeReadable | SetPriority | SetPaused | CancelTransfer | RangeCompleted | RangeFailed | FileVerified
+)
 
 
 @dataclass(frozen=True, slots=True)

@@ -29,10 +29,12 @@ class Route:
 
     peer: str
     round_trip_seconds: float = 0.0
-    window_bytes: float = MAX_ROUTE_BYTES  # Only a sample lowers it. The link's window provides the slow start.
+    # Only a sample lowers it. The link's window provides the slow start.
+    window_bytes: float = field(default_factory=lambda: MAX_ROUTE_BYTES)
     outstanding_bytes: int = 0
     request_count: int = 0
     is_measured: bool = False
+    is_saturated: bool = False  # The latest sample found a queue, so the window is more than a lower bound.
     is_suspect: bool = False  # It failed or lost a race. It gets only probes, unless a transfer has no other peer.
     probe_time: float = -math.inf  # The earliest time of the next probe.
     retry_time: float = -math.inf  # The earliest time of the next request.
@@ -47,7 +49,8 @@ class Route:
     def record_sample(self, now: float, outstanding_bytes: int, delay_seconds: float) -> None:
         """By Little's law, the rate is `outstanding_bytes` / `delay_seconds`. A short delay gives a lower bound."""
         estimate = outstanding_bytes * TARGET_DELAY_SECONDS / delay_seconds
-        if self.is_measured and delay_seconds < TARGET_DELAY_SECONDS / 2:
+        self.is_saturated = self.is_measured and delay_seconds >= TARGET_DELAY_SECONDS / 2
+        if self.is_measured and not self.is_saturated:
             estimate = max(estimate, self.window_bytes)
         elif self.is_measured:
             estimate = math.sqrt(estimate * self.window_bytes)
@@ -81,7 +84,7 @@ class Link:
     """One direction of this node's link. `rate_limit` is in bytes per second."""
 
     rate_limit: float = math.inf
-    window_bytes: float = MIN_REQUEST_COUNT * INITIAL_RANGE_BYTES
+    window_bytes: float = field(default_factory=lambda: MIN_REQUEST_COUNT * INITIAL_RANGE_BYTES)
     outstanding_bytes: int = 0
     delay_seconds: float = 0.0  # A moving average over all routes.
     commit_seconds: float = 0.0  # A moving average too.
@@ -90,6 +93,13 @@ class Link:
 
     def has_room(self, now: float) -> bool:
         return self.outstanding_bytes < self.window_bytes and now >= self.send_time
+
+    @property
+    def is_at_min_window(self) -> bool:
+        return self.window_bytes <= MIN_REQUEST_COUNT * BLOCK_BYTES
+
+    def reset_window(self) -> None:
+        self.window_bytes = MIN_REQUEST_COUNT * BLOCK_BYTES
 
     def get_range_bytes(self) -> float:
         return min(RANGE_BYTES, self.window_bytes / MIN_REQUEST_COUNT, self.rate_limit * TARGET_DELAY_SECONDS)

@@ -36,7 +36,7 @@ def _check_transfer(transfer: Transfer) -> None:
             covered |= blocks
         assert covered == create_mask(assembly.version.size)
     assert not transfer.unassigned & ~transfer.leader.missing
-    if not transfer.verifying:
+    if not transfer.verifying and not transfer.is_paused:
         planned = transfer.unassigned
         for attempt in transfer.attempts.values():
             planned |= 0 if attempt.is_probe else attempt.blocks

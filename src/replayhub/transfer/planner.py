@@ -27,6 +27,7 @@ from replayhub.transfer.events import (
     RangeReadable,
     ReportCorruption,
     SendRequest,
+    SetPaused,
     SetPriority,
     VerifyFile,
     Version,
@@ -41,9 +42,10 @@ from replayhub.transfer.flow_control import (
     Link,
     Route,
 )
-from replayhub.transfer.state import Attempt, Request, Transfer
+from replayhub.transfer.state import SWITCH_FACTOR, Attempt, Request, Transfer
 
 MAX_BATCH_LENGTH = 256  # Bounds the work that one request asks of a hub.
+MAX_BUSY_SECONDS = 10.0  # Until then a refusal is no failure: a transfer that ends loses its bytes and its turn.
 MAX_COMMIT_COUNT = 3  # If this many hubs are slow to commit, the cause is between the hubs.
 CORRUPTION_PENALTY_SECONDS = 600.0  # A lying relay then spoils at most one download in this time.
 MIN_DELAY_SECONDS = 0.001  # The round trip that is subtracted from a duration is only an estimate.
@@ -109,6 +111,9 @@ class Planner:
                     self._dequeue_transfer(transfer)
                     transfer.priority = event.priority
                     bisect.insort(self.queues[transfer.direction], transfer, key=_get_order)
+                case SetPaused():
+                    transfer.is_paused = event.is_paused
+                    self._changed[transfer] = None
                 case CancelTransfer():
                     self._remove_transfer(transfer)
                 case FileVerified():
@@ -201,7 +206,7 @@ class Planner:
                     WriteRange(attempt.id, transfer.key, version, *get_offsets(run, version.size))
                 )
         for other in list(transfer.attempts.values()):
-            if other.rival is attempt:
+            if other.rival is attempt and other.blocks == attempt.blocks:
                 self._cancel_attempt(other)
 
     def _abandon_route(self, route: Route, direction: Direction) -> None:
@@ -215,10 +220,14 @@ class Planner:
         if failure is Failure.PERMANENT:
             transfer.excluded.add(route)
             return
-        is_serving_others = failure is Failure.BUSY and route.progress_time > attempt.start_time
-        if attempt.id > transfer.failure_ids.get(route, -1) and not is_serving_others:  # Concurrent ones count once.
+        is_tolerated = (
+            failure is Failure.BUSY and self._now < max(route.progress_time, transfer.start_time) + MAX_BUSY_SECONDS
+        )
+        if attempt.id > transfer.failure_ids.get(route, -1) and not is_tolerated:  # Concurrent ones count once.
             transfer.failure_counts[route] += 1
             transfer.failure_ids[route] = next(self._ids)
+        if attempt.is_overdue and route.progress_time < attempt.start_time and failure is Failure.INTERRUPTED:
+            self.links[transfer.direction].reset_window()  # Else ranges that outlast each connection never shrink.
         if failure is Failure.BUSY:
             route.record_refusal(self._now, attempt.route_bytes)
             transfer.diversion_time = self._now
@@ -277,17 +286,13 @@ class Planner:
                 if not was_overdue:  # A commit cannot be repeated elsewhere without the ranges before it.
                     self._set_suspicion(attempt.route, transfer.direction, True)
                     transfer.update_plan()
-            elif not attempt.is_probe and attempt.route not in raced_routes and (route := self._select_rival(attempt)):
+            elif attempt.route not in raced_routes and (route := transfer.select_rival(attempt, self._now)):
                 raced_routes.add(attempt.route)
-                self._start_attempt(transfer, route, attempt.blocks, rival=attempt)
-
-    def _select_rival(self, attempt: Attempt) -> Route | None:
-        transfer = attempt.transfer
-        racing = {other.route for other in transfer.attempts.values() if other.blocks & attempt.blocks}
-        hubs = [hub for hub in transfer.hubs if hub not in racing and transfer.is_eligible(hub)]
-        hubs = [hub for hub in hubs if hub not in transfer.leader.suspects]
-        route = min(hubs, key=lambda hub: (hub.is_suspect, not hub.has_room(self._now)), default=None)
-        return route if route and self._now >= route.retry_time else None
+                # A download can race with other blocks, so that it repeats nothing if this node's link is at fault.
+                blocks = 0 if transfer.is_upload else transfer.unassigned
+                blocks = select_first_run(blocks, attempt.byte_count) if blocks else 0
+                is_comparable = blocks.bit_count() == attempt.blocks.bit_count()
+                self._start_attempt(transfer, route, blocks if is_comparable else attempt.blocks, rival=attempt)
 
     def _fill_link(self, direction: Direction) -> None:
         link, queue = self.links[direction], self.queues[direction]
@@ -336,13 +341,17 @@ class Planner:
 
     def _may_divert(self, transfer: Transfer) -> bool:
         self._wake_at(transfer.diversion_time)
-        return self._now >= transfer.diversion_time
+        return self._now + transfer.estimate_wait_seconds() >= transfer.diversion_time
 
     def _assign_to_hubs(self, transfer: Transfer, blocks: int) -> None:
+        # Room in the smallest window is no spare capacity, so only a clearly faster hub gains from it.
+        is_slow_link = self.links[transfer.direction].is_at_min_window
         for hub in transfer.usable_hubs:
-            blocks = self._assign_to_route(transfer, hub, blocks)
-            if not blocks or not (hub.retry_time > self._now or self._may_divert(transfer)):
-                return
+            first = transfer.usable_hubs[0]
+            is_faster = hub.is_measured and hub.window_bytes > SWITCH_FACTOR * first.window_bytes
+            is_exempt = hub is first or first.retry_time > self._now
+            if blocks and (is_exempt or ((is_faster or not is_slow_link) and self._may_divert(transfer))):
+                blocks = self._assign_to_route(transfer, hub, blocks)
 
     def _assign_to_route(self, transfer: Transfer, route: Route, blocks: int) -> int:
         """Request as many of `blocks` as the windows allow, and return the others."""
@@ -362,12 +371,14 @@ class Planner:
             return
         best = transfer.usable_hubs[0]
         is_slow = best.window_bytes < MAX_ROUTE_BYTES / 2 and self._may_divert(transfer)
-        is_preferred = True
+        is_preferred, alternatives = True, set(transfer.hubs) - transfer.standby_hubs
         for route in (*transfer.hubs, *transfer.relay_blocks):
             is_preferred &= route is not best
             is_due = self._now >= route.probe_time and not route.request_count and route is not best
-            if is_due and (route.is_suspect or is_preferred or (is_slow and route in transfer.hubs)):
+            if is_due and (route.is_suspect or is_preferred or (is_slow and route in alternatives)):
                 blocks = transfer.unassigned & transfer.relay_blocks.get(route, -1)
+                for attempt in () if transfer.is_upload else transfer.attempts.values():
+                    blocks &= ~attempt.blocks  # Another probe may have them.
                 if blocks and transfer.is_eligible(route):
                     max_bytes = min(INITIAL_RANGE_BYTES, self.links[transfer.direction].get_range_bytes())
                     # The last blocks are assigned last, so a download rarely requests them again.
@@ -394,7 +405,7 @@ class Planner:
     ) -> None:
         link, now, size = self.links[transfer.direction], self._now, transfer.leader.version.size
         start, stop = get_offsets(blocks, size) if blocks else (size, size)
-        if rival:
+        if rival and rival.blocks == blocks:
             start, stop = rival.stop - rival.byte_count, rival.stop
         if not (batch := self._find_batch(transfer, route)):
             is_relay_fill = bool(blocks & transfer.own_blocks)
@@ -432,5 +443,5 @@ class Planner:
         self.attempts[attempt.id] = transfer.attempts[attempt.id] = attempt
         instruction.ranges.append(Range(attempt.id, transfer.key, start, stop))
         self._wake_at(attempt.deadline)
-        if not is_probe and not rival:
+        if not is_probe:
             transfer.unassigned &= ~blocks

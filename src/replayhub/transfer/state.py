@@ -63,9 +63,12 @@ class Transfer:
         self.direction = event.direction
         self.priority = event.priority
         self.sequence = sequence
+        self.start_time = now
         self.diversion_time = now + DIVERSION_SECONDS
         self.is_upload = event.direction is Direction.UPLOAD
         self.hubs = [routes[hub.name] for hub in event.hubs]
+        self.standby_hubs = {hub for hub in self.hubs if hub.peer in event.standby_names}
+        self.is_paused = False
         self.attempts: dict[int, Attempt] = {}
         self.assemblies: dict[Version, Assembly] = {}
         self.versions: dict[Route, Version] = {}
@@ -125,8 +128,9 @@ class Transfer:
         if len(self.assemblies) > 1:
             self.leader = min(self.assemblies.values(), key=self._estimate_cost)
         hubs = [hub for hub in self.hubs if self.can_serve(hub, self.leader)]
-        self.usable_hubs = [hub for hub in hubs if not hub.is_suspect] or hubs
-        self.unassigned = 0 if self.verifying else self.leader.missing & self.readable
+        healthy_hubs = [hub for hub in hubs if not hub.is_suspect]
+        self.usable_hubs = [hub for hub in healthy_hubs if hub not in self.standby_hubs] or healthy_hubs or hubs
+        self.unassigned = 0 if self.verifying or self.is_paused else self.leader.missing & self.readable
         for attempt in self.attempts.values():
             if not attempt.is_probe and self.versions.get(attempt.route, self.leader.version) == self.leader.version:
                 self.unassigned &= ~attempt.blocks
@@ -152,6 +156,26 @@ class Transfer:
         if not is_leader:
             seconds = max(SWITCH_FACTOR * seconds, MIN_TIMEOUT_SECONDS)
         return int(not healthy_hubs), seconds, self.hubs.index(hubs[0])
+
+    def select_rival(self, attempt: Attempt, now: float) -> Route | None:
+        """Return the hub that races against an overdue `attempt`, if one can start now."""
+        if attempt.is_probe:
+            return None
+        racing = {other.route for other in self.attempts.values() if other.blocks & attempt.blocks}
+        rival = attempt.rival
+        while rival and rival.id in self.attempts:
+            racing.add(rival.route)
+            rival = rival.rival
+        hubs = [hub for hub in self.hubs if hub not in racing and self.is_eligible(hub)]
+        hubs = [hub for hub in hubs if hub not in self.leader.suspects]
+        route = min(hubs, key=lambda hub: (hub.is_suspect, not hub.has_room(now)), default=None)
+        return route if route and now >= route.retry_time else None
+
+    def estimate_wait_seconds(self) -> float:
+        """Return how long the preferred hub needs for the unassigned blocks. It is zero if relays share them."""
+        if self.relay_blocks or self.own_blocks or not self.usable_hubs or not self.usable_hubs[0].is_saturated:
+            return 0.0
+        return self.unassigned.bit_count() * BLOCK_BYTES / self.usable_hubs[0].window_bytes * TARGET_DELAY_SECONDS
 
     def handle_verification(self, is_correct: bool) -> Route | None:
         """Return the sender that is now known to be at fault, if there is one.
