@@ -94,6 +94,7 @@ def test_last_checkpoint_survives_a_crash_at_each_disk_operation(directory, tmp_
     for copy, saved_state in copies:
         assert list_values(create_buffer(copy, saved_state)) == expected_values[id(saved_state)]
         assert all(path.stat().st_size for path in copy.glob("*.replay-rows"))
+        assert not any(path.stat().st_size for path in copy.glob(".*.partial"))
 
 
 def test_loaded_state_survives_repeated_crashes_before_the_next_save(directory):

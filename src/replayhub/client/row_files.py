@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 from replayhub.client.row_queue import Entry
 from replayhub.errors import InvalidCheckpointError
 from replayhub.segment.encoding import compute_segment_id
-from replayhub.store.atomic_write import write_file_atomically
+from replayhub.store.atomic_write import delete_abandoned_files, write_file_atomically
 from replayhub.store.disk import sync_path
 
 MANIFEST_NAME = "replay-buffer.json"
@@ -61,6 +61,7 @@ class RowDirectory:
         for path in missing_paths:
             sync_path(path.parent)
         with self._lock_directory():
+            delete_abandoned_files(self.path)
             # Without their manifest, files may belong to a checkpoint, so they are an error and are not deleted.
             if (self.path / MANIFEST_NAME).exists() or any(self.path.glob(f"*{SUFFIX}")):
                 self._delete_unlisted_files(self._read_manifest())
