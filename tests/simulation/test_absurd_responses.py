@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from replayhub.errors import UnreachableError
-from replayhub.transport.messages.replication import ReportCopy, SurveyReplicas
+from replayhub.transport.messages.base import get_response_type
+from replayhub.transport.messages.replication import CopySiteReport, ListUnavailableSegments, ReportCopy, SurveyReplicas
 from replayhub.transport.responses import decode_response
 from tests.simulation.network import SimulatedChannel
 
@@ -27,6 +28,9 @@ def test_survey_answer_about_another_hub_or_segment_counts_as_none(world, monkey
     world.advance_time(30)
 
 
-def test_report_copy_without_a_finite_time_is_refused():
+@pytest.mark.parametrize(
+    ("request_type", "response"), [(CopySiteReport, ReportCopy(math.nan, b"")), (ListUnavailableSegments, {"x": True})]
+)
+def test_invalid_time_or_id_is_refused_when_it_is_decoded(request_type, response):
     with pytest.raises(UnreachableError):
-        decode_response("https://hub", 200, msgspec.msgpack.encode(ReportCopy(math.nan, b"")), ReportCopy)
+        decode_response("https://hub", 200, msgspec.msgpack.encode(response), get_response_type(request_type))

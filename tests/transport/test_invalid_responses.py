@@ -8,10 +8,12 @@ import math
 import msgspec
 import pytest
 
+from replayhub.client.network import NetworkClient
 from replayhub.errors import NotFoundError, ReplayHubError, UnreachableError
 from replayhub.transport import responses
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.client import HttpsChannel, create_client
+from replayhub.transport.kit import Kit
 from replayhub.transport.messages.base import MAX_RETRY_AFTER_SECONDS, ErrorResponse, Upload
 from replayhub.transport.messages.status import GetStatus
 from replayhub.transport.messages.sync import Ping
@@ -169,3 +171,12 @@ async def test_slow_message_arrives_after_a_timeout(tmp_path):
             while True:
                 with contextlib.suppress(UnreachableError):
                     await channel.call(GetStatus(), 1)
+
+
+@pytest.mark.parametrize("world", [2], indirect=True)
+def test_status_of_the_other_role_is_refused(world, monkeypatch):
+    hub_status = world.call_node(world.hubs[0], GetStatus())
+    monkeypatch.setattr(BlockingChannel, "call", lambda *_: hub_status)
+    kit = Kit(version=1, role="agent", network_id="", token="t", ca_certificate="-", urls={"site": "https://site"})
+    with pytest.raises(UnreachableError, match="sent a HubStatus; expected a SiteStatus"):
+        NetworkClient(kit, 1)

@@ -1,5 +1,6 @@
 """`replayhub egress`."""
 
+import functools
 import math
 import sys
 from pathlib import Path
@@ -13,11 +14,14 @@ from replayhub.client.listing import iterate_pages
 from replayhub.transport.messages.safety import EgressRecord, ListEgress
 from replayhub.units import format_count, format_size
 
+_format_size = functools.lru_cache(format_size)  # Most records repeat the size and the columns of an earlier one.
+_escape_text = functools.lru_cache(escape_text)
+
 
 def _format_record(record: EgressRecord) -> str:
-    columns = escape_text(" ".join(f"{name}:{layout}" for name, layout in record.columns.items()))
+    columns = _escape_text(" ".join(f"{name}:{layout}" for name, layout in record.columns.items()))
     return (
-        f"{record.id}  {format_timestamp(record.time)}  {format_size(record.size):>8}  {record.task}  "
+        f"{record.id}  {format_timestamp(record.time)}  {_format_size(record.size):>8}  {record.task}  "
         f"{record.agent}  {record.hub}  {columns}"
     )
 

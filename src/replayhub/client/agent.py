@@ -41,6 +41,7 @@ from replayhub.transport.messages.agent import (
 )
 from replayhub.transport.messages.base import normalize_reason
 from replayhub.transport.messages.status import GetStatus, ListSegments, SegmentEntry, SegmentFilter, SiteStatus
+from replayhub.transport.responses import check_response_type
 
 logger = logging.getLogger(__name__)
 
@@ -48,8 +49,7 @@ DEFAULT_PULL_TIMEOUT_SECONDS = 10.0
 
 
 def has_cursor(connection: NodeConnection, agent_name: str) -> bool:
-    status = connection.call(GetStatus())
-    assert isinstance(status, SiteStatus)
+    status = check_response_type(connection.channel.url, connection.call(GetStatus()), SiteStatus)
     return any(agent.name == agent_name for agent in status.agents)
 
 

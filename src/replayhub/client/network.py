@@ -15,6 +15,7 @@ from replayhub.transport.kit import Kit, load_kit
 from replayhub.transport.messages.admin import ListSettings
 from replayhub.transport.messages.base import R, Request
 from replayhub.transport.messages.status import GetStatus, HubStatus, SiteStatus
+from replayhub.transport.responses import check_response_type
 
 PROBE_TIMEOUT_SECONDS = 5.0
 
@@ -82,7 +83,7 @@ class NetworkClient:
         if self.kit.role == "agent":
             site_url = self.kit.get_site_url()
             status = BlockingChannel(self.kit, site_url).call(GetStatus(), self._probe_timeout_seconds)
-            assert isinstance(status, SiteStatus)
+            status = check_response_type(site_url, status, SiteStatus)
             self.site_status, self.urls = status, {link.name: site_url for link in status.links}
             return
         results, errors = probe_each(
@@ -109,8 +110,7 @@ class NetworkClient:
 
     def fetch_status(self, name: str) -> HubStatus:
         status = self.probe_hub(name, GetStatus(hub=name))
-        assert isinstance(status, HubStatus)
-        return status
+        return check_response_type(self.urls[name], status, HubStatus)
 
     def fetch_statuses(self) -> Outcomes[HubStatus]:
         return probe_each(self.urls, self.fetch_status, self._probe_timeout_seconds)

@@ -1,7 +1,7 @@
 """Decodes HTTP responses into messages and errors, for the asynchronous and the blocking client."""
 
 import re
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -9,6 +9,8 @@ from replayhub.errors import ReplayHubError, UnreachableError
 from replayhub.segment.header import MAX_SEGMENT_BYTES
 from replayhub.transport.messages.base import ErrorResponse
 from replayhub.transport.release import translate_unknown_prefix
+
+T = TypeVar("T")
 
 MAX_RESPONSE_BYTES = 256 * 1024 * 1024  # Far above the largest message, which has the reports of all sites.
 MAX_ERROR_BYTES = 1024 * 1024
@@ -33,6 +35,13 @@ def check_segment_size(url: str, size: int | None) -> int:
     if size is None or not 0 < size <= MAX_SEGMENT_BYTES:
         raise UnreachableError(f"{url}, or a proxy in front of it, sent no valid Content-Length for a segment: {size}.")
     return size
+
+
+def check_response_type(url: str, response: object, expected_type: type[T]) -> T:
+    """Narrow the response to a request that has several response types."""
+    if not isinstance(response, expected_type):
+        raise UnreachableError(f"{url} sent a {type(response).__name__}; expected a {expected_type.__name__}.")
+    return response
 
 
 def decode_error(url: str, status: int, body: Any) -> ReplayHubError:

@@ -33,7 +33,7 @@ class ColumnScanner:
         # NumPy rounds a limit to the precision of a float column, so float32(0.1) is at most 0.1. NaN passes no test.
         largest = float(np.finfo(dtype).max) if dtype.kind == "f" else math.inf  # No limit may round to infinity.
         with np.errstate(over="ignore"):
-            if schema.finite:
+            if schema.finite and dtype.kind == "f":
                 results.append((np.isfinite(values), "finite"))
             if schema.minimum is not None:
                 results.append((values >= max(schema.minimum, -largest), f"at least {schema.minimum}"))

@@ -65,7 +65,7 @@ class AcquireReplicas(Request[Empty]):
     copy_count: Count = 1  # The replicas that each of `segments` has now. The hub serves the lowest count first.
 
 
-class ListUnavailableSegments(Request[dict[str, bool]]):
+class ListUnavailableSegments(Request[dict[SegmentId, bool]]):
     """Asks for the next segments, by ID, of which the hub finds no copy on any hub that answers.
 
     A segment's value is true if it is lost: every member has answered. An empty response ends the list.
