@@ -8,10 +8,10 @@ import timeit
 from functools import partial
 
 import numpy as np
+from xxhash import xxh3_128_digest
 
 from replayhub import ReplayBuffer
 from replayhub.client import resident_memory
-from replayhub.segment.encoding import compute_segment_id
 
 FILE_BYTES = 40_000_000
 
@@ -26,7 +26,7 @@ def load_file(path, load, *, is_hashed):
     if data is None:
         raise SystemExit("RLIMIT_MEMLOCK is too low for this benchmark.")
     if is_hashed:
-        compute_segment_id([data])
+        xxh3_128_digest(data)
 
 
 def main():

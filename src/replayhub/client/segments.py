@@ -5,10 +5,12 @@ import io
 import os
 from typing import Any, Literal
 
+from xxhash import xxh3_128_hexdigest
+
 from replayhub.client.connection import Deadline
 from replayhub.client.resident_memory import load_resident
 from replayhub.errors import InvalidSegmentError, UnavailableError, UnreachableError
-from replayhub.segment.encoding import compute_segment_id, decode_arrays
+from replayhub.segment.encoding import decode_arrays
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.agent import Delivery
@@ -71,7 +73,8 @@ def read_segment(
     """Return the bytes of a segment, from the site's file if that is intact.
 
     R7: the site's hash does not cover a page that was evicted and read from the disk again, and no process can tell
-    whether another one has caused that. So the bytes are first made resident, and then hashed.
+    whether another one has caused that. So the bytes are first made resident, and then hashed. Only damage can have
+    changed them since the site checked the ID, so its XXH3 hash from that pass suffices.
     """
     entry = delivery.segment
     if channel.kit.memory_map:
@@ -80,7 +83,7 @@ def read_segment(
             status = os.fstat(file.fileno())
             if (status.st_size, status.st_ctime_ns) == (entry.size, delivery.changed_ns):
                 data = load_resident(file, entry.size)
-                if compute_segment_id([data]) == entry.id:
+                if xxh3_128_hexdigest(data) == delivery.xxh3:
                     return data
     while True:
         request_deadline = Deadline(timeout_seconds)

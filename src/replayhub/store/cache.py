@@ -35,6 +35,7 @@ VERIFICATION_LIFETIME_SECONDS = 3600.0
 class CacheEntry:
     status: FileStatus
     trusted_until: float
+    xxh3: str | None  # Of the bytes that were verified.
 
 
 class SegmentCache:
@@ -69,7 +70,7 @@ class SegmentCache:
                 for segment_id in segment_ids:
                     if segment_id not in self._entries and segment_id not in self._discarded:
                         with contextlib.suppress(ReplayHubError):
-                            self._insert_entry(segment_id, is_verified=False)
+                            self._insert_entry(segment_id, verified_xxh3=None)
             await self.reclaim_space(0)
             await asyncio.sleep(0)
 
@@ -101,13 +102,13 @@ class SegmentCache:
             if segment_id not in self._entries:
                 return False
             try:
-                header = await self.files.verify_file(segment_id, should_decompress=should_decompress)
+                verifier = await self.files.hash_file(segment_id, should_decompress=should_decompress)
             except DiskError:  # It may be the last copy. It stays unverified until it is readable, replaced or evicted.
                 if entry := self._entries.get(segment_id):
                     entry.trusted_until = 0.0
                 return False
-            if header and segment_id in self._entries:
-                self._insert_entry(segment_id, is_verified=True)
+            if verifier and segment_id in self._entries:
+                self._insert_entry(segment_id, verified_xxh3=verifier.get_xxh3())
                 return True
             self.discard([segment_id])
             return False
@@ -137,7 +138,7 @@ class SegmentCache:
             except BaseException:
                 self._discard_file(incoming.id)  # A cancelled rename still completes.
                 raise
-            self._insert_entry(incoming.id, is_verified=True)
+            self._insert_entry(incoming.id, verified_xxh3=incoming.get_xxh3())
 
     async def move_in(self, segment_id: str, source: Volume) -> None:
         """Take over a file that `source` no longer needs."""
@@ -146,7 +147,7 @@ class SegmentCache:
                 await self.files.run_blocking(lambda: source.move_file(segment_id, self._volume))
             finally:  # A cancelled move still completes.
                 with contextlib.suppress(ReplayHubError):
-                    self._insert_entry(segment_id, is_verified=False)
+                    self._insert_entry(segment_id, verified_xxh3=None)
 
     def discard(self, segment_ids: Iterable[str]) -> None:
         """Stop serving `segment_ids` now. Their files are deleted in the background."""
@@ -238,7 +239,7 @@ class SegmentCache:
             self._entries.move_to_end(segment_id)  # The next eviction need not examine it again.
         return evictable_ids
 
-    def _insert_entry(self, segment_id: str, *, is_verified: bool) -> None:
+    def _insert_entry(self, segment_id: str, *, verified_xxh3: str | None) -> None:
         try:
             self._check_not_pruned(segment_id)  # R8: a prune may have taken effect during the transfer.
         except ReplayHubError:
@@ -248,8 +249,8 @@ class SegmentCache:
         self._discarded.pop(segment_id, None)
         self.files.clear_deletion_failure([segment_id])
         if status := self._volume.get_status(segment_id):
-            lifetime_seconds = VERIFICATION_LIFETIME_SECONDS if is_verified else 0.0
-            self._entries[segment_id] = CacheEntry(status, get_time() + lifetime_seconds)
+            lifetime_seconds = VERIFICATION_LIFETIME_SECONDS if verified_xxh3 else 0.0
+            self._entries[segment_id] = CacheEntry(status, get_time() + lifetime_seconds, verified_xxh3)
             self.used_bytes += status.size
 
     def _remove_entry(self, segment_id: str) -> None:

@@ -128,6 +128,13 @@ class SegmentFiles:
         self, segment_id: str, *, from_disk: bool = False, should_decompress: bool = False
     ) -> SegmentHeader | None:
         """Hash a file. Return its header, or None if it is missing or damaged. Raise DiskError if it is unreadable."""
+        verifier = await self.hash_file(segment_id, from_disk=from_disk, should_decompress=should_decompress)
+        return verifier.finish() if verifier else None
+
+    async def hash_file(
+        self, segment_id: str, *, from_disk: bool = False, should_decompress: bool = False
+    ) -> SegmentVerifier | None:
+        """Like `verify_file`, but return the finished verifier."""
         file = self.volume.open_uncached(segment_id) if from_disk else self.volume.open_file(segment_id)
         if file is None:
             return None
@@ -151,7 +158,7 @@ class SegmentFiles:
         finally:
             file.close()
         self._damaged_statuses.pop(segment_id, None)
-        return header
+        return verifier
 
     async def quarantine_file(self, segment_id: str) -> None:
         """Move a file that failed verification. If that raises, `is_known_damaged` is true until the file changes."""

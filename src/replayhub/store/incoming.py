@@ -62,6 +62,9 @@ class IncomingSegment:
         """Return the header of the received segment. Raise InvalidSegmentError unless it is complete and correct."""
         return self._verifier.finish()
 
+    def get_xxh3(self) -> str:
+        return self._verifier.get_xxh3()
+
     async def receive(self, chunks: AsyncIterable[Chunk]) -> None:
         """Verify and write `chunks`. Receiving, hashing, writing and the followers' reads all overlap.
 
