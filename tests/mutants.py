@@ -247,6 +247,38 @@ MUTANTS = {
         "test_safety_rules.py::test_segment_whose_download_fails_is_handed_later",
         "was never handed",
     ),
+    "Q1": Mutant(
+        "A starting hub counts for a read, although it may have been rolled back",
+        "hub/quorum/voter_sets.py",
+        '"starting" in answers',
+        "0",
+        "test_quorum.py::test_hub_that_lost_a_confirmed_prune_lists_only_with_another_holder[5-rollback]",
+        "missed a confirmed prune",
+    ),
+    "Q1-rounds": Mutant(
+        "Another process may answer the second round",
+        "hub/quorum/quorum_sync.py",
+        " if item.incarnation == first[name].incarnation",
+        "",
+        "test_quorum.py::test_hub_that_restarts_between_the_rounds_does_not_count",
+        "assert not True",
+    ),
+    "Q2": Mutant(
+        "A hub counts for a confirmation before it stores the records",
+        "hub/quorum/quorum_sync.py",
+        "JoinQuorum(batch_heads)",
+        "JoinQuorum({})",
+        "test_quorum.py::test_hub_that_cannot_store_a_prune_does_not_confirm_it",
+        "assert [] ==",
+    ),
+    "Q8": Mutant(
+        "A quorum is a majority of the members that a hub knows",
+        "hub/quorum/voter_sets.py",
+        "has_quorum(names, states, purpose) for",
+        "has_quorum(_list_possible_members(settings), states, purpose) for",
+        "test_quorum.py::test_removal_of_a_lost_majority_restores_the_quorum",
+        "assert []",
+    ),
 }
 
 

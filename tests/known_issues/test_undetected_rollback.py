@@ -24,6 +24,20 @@ def test_rolled_back_hub_serves_no_pruned_segment_to_a_site(world):
         world.run_coroutine(request_segment())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="UP1: a majority never stored the prune")
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_rebuilt_hub_does_not_list_a_segment_whose_prune_was_not_confirmed(world):
+    segment_ids, (rebuilt_hub, other_holder, *_) = world.add_segments(1), world.hubs
+    world.partition_machines([rebuilt_hub, other_holder])
+    world.apply_prune(segment_ids)
+    other_holder.crash()
+    rebuilt_hub.replace_disk()
+    world.advance_time(5)
+    world.network.dropped_pairs.clear()
+    restart_machines(world, [rebuilt_hub])
+    assert not world.call_node(rebuilt_hub, ListSegments()).segments
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="CO3: a clone replaces its stopped original")
 def test_clone_of_a_stopped_hub_confirms_no_prune(world):
     segment_ids, (_, original_hub, other_hub) = world.add_segments(1), world.hubs
@@ -35,7 +49,7 @@ def test_clone_of_a_stopped_hub_confirms_no_prune(world):
             world.apply_prune(segment_ids)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="EH6: a restarted hub lists only once all hubs answer")
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="EH6: a starting hub of three needs both others")
 def test_restarted_hubs_list_while_one_hub_is_dead(world):
     world.add_segments(1)
     world.hubs[2].crash()
@@ -72,7 +86,6 @@ def test_site_recovers_after_a_hub_restart_beside_an_unstarted_hub(world):
     world.site.node.check_ready()
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HA4: a hub that missed the addition waits too")
 def test_hub_that_was_down_during_an_addition_lists_beside_the_unstarted_hub(world):
     world.hubs[2].crash()
     add_hub(world, "added-1")
@@ -80,7 +93,6 @@ def test_hub_that_was_down_during_an_addition_lists_beside_the_unstarted_hub(wor
     world.call_node(world.hubs[2], ListSegments())
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="FH2: hubs that start together await an unstarted hub")
 def test_hubs_that_restart_together_list_beside_an_unstarted_hub(world):
     add_hub(world, "added-1")
     world.advance_time(5)

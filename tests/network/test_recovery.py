@@ -1,8 +1,5 @@
 """P2: hubs recover from lost, old and damaged disks."""
 
-import pytest
-
-from replayhub.errors import UnavailableError
 from tests.harness import compute_sorted_hashes, publish_saved, run_cli, wait_until
 
 
@@ -29,11 +26,12 @@ def test_missing_data_directory_needs_rebuild(create_network):
         assert not node.data_path.exists()
 
 
-def test_restored_hub_lists_nothing_until_it_has_synced_with_every_member(start_network):
+def test_restored_hub_lists_what_a_majority_has_and_recovers_until_it_has_synced_with_every_member(start_network):
     network = start_network(4, 1, use_proxy=True)
     restored_hub, partner = network.hubs[:2]
     agent = network.open_agent("producer")
     segment_ids = publish_saved(agent, 5)
+    network.wait_until_listed(earlier_ids := sorted(segment_ids))
     backup_path = restored_hub.back_up_data()
     network.partition_nodes(network.hubs[2:])
     segment_ids += publish_saved(agent, 5)  # After the restore, only `partner` has these.
@@ -46,12 +44,12 @@ def test_restored_hub_lists_nothing_until_it_has_synced_with_every_member(start_
         restored_hub.kill()
         restored_hub.start()
         wait_until(lambda: restored_hub.get_status().waiting_for == [partner.name])
-        with pytest.raises(UnavailableError, match="recovering"):
-            restored_hub.list_segment_ids()
-    assert network.run_admin_cli("list", "--json", "--hub", restored_hub.name, expected_exit_code=1).stdout == ""
+        assert wait_until(restored_hub.list_segment_ids) == earlier_ids
+        assert restored_hub.get_status().state == "recovering"
 
     partner.start()
-    assert wait_until(restored_hub.list_segment_ids) == sorted(segment_ids)
+    restored_hub.wait_until_ready()
+    assert restored_hub.list_segment_ids() == sorted(segment_ids)
     network.wait_until_settled(segment_ids)
 
 

@@ -36,22 +36,30 @@ def start_checked_hubs(hubs):
     wait_until(lambda: not any(hub.get_status().unanswered_hubs for hub in hubs))
 
 
+def run_unconfirmed_command(kit_path, *arguments):
+    """Two of four hubs put the change into effect."""
+    result = run_cli(*arguments, "--kit", kit_path, expected_exit_code=None)
+    if "in effect, not confirmed" not in result.stderr or result.returncode != 1:
+        pytest.fail(result.stderr)
+    return result
+
+
 def test_later_commands_win_at_hubs_that_missed_the_earlier_ones(create_network):
     network = create_network(4, 2)
     first_hubs, second_hubs = network.hubs[:2], network.hubs[2:]
     for hub in first_hubs:
         hub.set_clock_offset(86_400)
     start_hubs(first_hubs)
-    run_join(network, network.run_admin_cli("site", "reissue", "site-1", "--yes").stdout, "site-1")
-    network.run_admin_cli("site", "resume", "site-2", "--reason", "the longer reason")
-    network.run_admin_cli("schema", "policy", "optional", "--reason", "the longer reason")
+    run_join(network, run_unconfirmed_command(network.admin_kit, "site", "reissue", "site-1", "--yes").stdout, "site-1")
+    run_unconfirmed_command(network.admin_kit, "site", "resume", "site-2", "--reason", "the longer reason")
+    run_unconfirmed_command(network.admin_kit, "schema", "policy", "optional", "--reason", "the longer reason")
     network.run_admin_cli("site", "add", "first-marker")
     for hub in first_hubs:
         hub.kill()
     start_hubs(second_hubs)
-    network.run_admin_cli("site", "reissue", "site-1", "--yes")
-    network.run_admin_cli("site", "suspend", "site-2")
-    network.run_admin_cli("schema", "policy", "required")
+    run_unconfirmed_command(network.admin_kit, "site", "reissue", "site-1", "--yes")
+    run_unconfirmed_command(network.admin_kit, "site", "suspend", "site-2")
+    run_unconfirmed_command(network.admin_kit, "schema", "policy", "required")
     network.run_admin_cli("site", "add", "second-marker")
     start_hubs(first_hubs)
 
@@ -78,13 +86,13 @@ def test_later_command_wins_after_the_operator_clock_is_set_back(create_network,
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(HOOK_DIRECTORY), prepend=":")
         patch.setenv("CLOCK_OFFSET_SECONDS", "3600")
-        network.run_admin_cli("site", "resume", "site-1", "--hub", "hub-1")
+        run_unconfirmed_command(network.admin_kit, "site", "resume", "site-1", "--hub", "hub-1")
     earlier_settings = network.hubs[0].channel.call(ListSettings())
     for hub in network.hubs[:2]:
         hub.kill()
     start_connected_hubs(network.hubs[2:])
     kit_path = network.admin_kit if is_same_kit else shutil.copy(network.admin_kit, f"{network.admin_kit}.copy")
-    run_cli("site", "suspend", "site-1", "--hub", "hub-3", "--kit", kit_path)
+    run_unconfirmed_command(kit_path, "site", "suspend", "site-1", "--hub", "hub-3")
     settings = Settings([*earlier_settings, *network.hubs[2].channel.call(ListSettings())])
     assert settings.get_access_state("site-1") == "suspended"
 

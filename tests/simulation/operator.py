@@ -9,6 +9,7 @@ from dataclasses import replace
 from replayhub.catalog.settings import HubMember
 from replayhub.errors import ConflictError, ReplayHubError
 from replayhub.transport.messages.admin import AddHub, PruneSegments, RemoveHub
+from replayhub.transport.messages.quorum import ConfirmChanges
 from replayhub.transport.tokens import hash_token
 from tests.simulation.network import SimulatedChannel
 
@@ -61,6 +62,7 @@ class SimulatedOperator:
             self._world.record_fault("operator prune", request.ids)
             with contextlib.suppress(ReplayHubError):
                 await self._call_hub(request, hub)
+                await self._call_hub(ConfirmChanges(), hub)
 
     def restart_with_caps(self, caps):
         """Restart each hub named in `caps` with that `storage_cap`, at nearly the same time."""

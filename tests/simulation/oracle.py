@@ -9,6 +9,7 @@ from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
 from replayhub.errors import UnavailableError
 from replayhub.transport.messages.admin import RemoveHub
+from replayhub.transport.messages.quorum import ConfirmChanges
 from replayhub.transport.messages.sync import Sync, SyncResponse
 from tests.simulation.cap_oracle import CapOracle
 
@@ -42,6 +43,7 @@ class Oracle:
         self.upload_sizes = defaultdict(list)  # By ID: the size of the stored file in each upload.
         self.saved_ids = set()
         self.pruned_ids = set()  # In effect on some node.
+        self.confirmed_pruned_ids = set()  # A hub has reported that a majority stores their prunes.
         self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
         self.unconfirmed_end_times = {}  # By node name: when its latest rollback check ended, or infinity.
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
@@ -77,11 +79,14 @@ class Oracle:
         return min([*map(self.count_copies, live_ids), *record_counts], default=2)
 
     def attach_node(self, machine, node):
-        checked_state = None
+        checked_state, required_ids = None, set(self.confirmed_pruned_ids) if machine.is_hub else None
         removals = []  # The requests in progress. A refused one creates no record, so it gives no consent.
 
         def check_step():
-            nonlocal checked_state
+            nonlocal checked_state, required_ids
+            if required_ids and node.quorum.has_complete_read:
+                self._check_confirmed_prunes(node, required_ids)
+                required_ids = None
             if checked_state != (
                 state := (node.database.commit_count, node.is_ready, node.rollback_check.is_confirmed)
             ):
@@ -103,6 +108,12 @@ class Oracle:
             return await append(stream, records)
 
         async def handle_request(principal, request, handle=node.handle_request):
+            if isinstance(request, ConfirmChanges):
+                pruned_ids = list_covered_ids(self._prune_dots, node.catalog.vector.heads)
+                absent_names = await handle(principal, request)
+                self._world.counts["Q2: not confirmed" if absent_names else "Q2: confirmed"] += 1
+                self.confirmed_pruned_ids |= set() if absent_names else pruned_ids
+                return absent_names
             if not isinstance(request, RemoveHub):
                 return await handle(principal, request)
             removals.append(request)
@@ -122,6 +133,11 @@ class Oracle:
             self._world.counts["R12: hub recovers" if machine.is_hub else "R16: site recovers"] += 1
         elif machine.is_hub:
             self._world.counts["R11: hub starts"] += 1
+
+    def _check_confirmed_prunes(self, node, required_ids):
+        self._world.counts["Q3: complete read after a confirmed prune"] += 1
+        missed_ids = required_ids - list_covered_ids(self._prune_dots, node.catalog.vector.heads)
+        self.require(not missed_ids, f"P5: the complete read of {node.name} missed a confirmed prune")
 
     def _check_catalog(self, node):
         heads = node.catalog.vector.heads

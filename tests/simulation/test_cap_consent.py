@@ -172,7 +172,7 @@ def test_commands_receive_no_setting_type_of_the_limit():
         await world.wait_until(lambda: get_limit(world.hubs[0]))
         return {type(item).__name__ for item in await world.create_channel(world.hubs[0]).call(ListSettings())}
 
-    assert run_script(run_scenario) <= {"HubMember", "StorageCap", "Credential", "SiteRegistration"}
+    assert run_script(run_scenario) <= {"HubMember", "VoterSet", "StorageCap", "Credential", "SiteRegistration"}
 
 
 def create_settings(caps):

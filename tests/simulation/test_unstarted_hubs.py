@@ -4,7 +4,6 @@ import pytest
 
 from replayhub.errors import UnavailableError
 from replayhub.transport.messages.admin import RemoveHub
-from replayhub.transport.messages.status import ListSegments
 from tests.harness import publish_saved
 from tests.simulation.test_rollback_witnesses import restart_machines
 from tests.simulation.test_unconfirmed_hubs import add_hub, roll_back_hub
@@ -42,7 +41,7 @@ def test_rolled_back_hub_awaits_an_added_hub_that_only_a_third_hub_has_seen(worl
     third_hub.start()
     roll_back_hub(world, restored_hub)
     with pytest.raises(UnavailableError, match=added_hub.name):
-        world.call_node(restored_hub, ListSegments())
+        restored_hub.node.check_disk_confirmed()
 
 
 @pytest.mark.parametrize("world", [2, 3], indirect=True)

@@ -14,7 +14,7 @@ from dataclasses import replace
 from pathlib import Path
 from unittest.mock import patch
 
-from replayhub.catalog.settings import Credential, HubMember
+from replayhub.catalog.settings import Credential, HubMember, VoterSet
 from replayhub.errors import NotFoundError, UnavailableError
 from replayhub.hub.hub import Hub, HubOptions
 from replayhub.hub.replication import repair
@@ -77,7 +77,7 @@ class World:
         roles = dict.fromkeys(hub_names, "hub") | dict.fromkeys(site_names, "site") | {OPERATOR_TOKEN: "operator"}
         credentials = [Credential(name=name, role=roles[name], token_hashes=(hash_token(name),)) for name in roles]
         for name in hub_names:
-            self.create_hub(name, members + credentials)
+            self.create_hub(name, [*members, VoterSet.create_first(members), *credentials])
         sites = [self._create_site(name, members) for name in site_names]
         self.agents = [SimulatedAgent(self, site, f"agent-{index}") for index, site in enumerate([*sites, sites[0]])]
 

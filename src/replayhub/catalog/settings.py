@@ -46,6 +46,27 @@ class HubMember(Setting, frozen=True, kw_only=True):
         return 2**64 if self.state == "removed" else 2 * self.cancellation_count + (self.state == "leaving")
 
 
+class VoterSet(Setting, frozen=True, kw_only=True):
+    """The hubs of which a quorum is a majority (Q8). Its `name` is random, so concurrent proposals coexist."""
+
+    epoch: int
+    hub_names: tuple[str, ...]
+    is_installed: bool = False  # A majority of them has every confirmed record, so no earlier set is needed.
+
+    @classmethod
+    def create_first(cls, members: Iterable[HubMember]) -> "VoterSet":
+        """Return the voters of a new network, which has no records to transfer."""
+        return cls(name="first", epoch=0, hub_names=tuple(sorted(item.name for item in members)), is_installed=True)
+
+    @property
+    def order(self) -> tuple[int, str]:
+        return self.epoch, self.name
+
+    @property
+    def finality(self) -> int:
+        return int(self.is_installed)
+
+
 class StorageCap(Setting, frozen=True, kw_only=True):
     """A hub's `storage_cap`, which that hub publishes because placement depends on it."""
 
@@ -209,13 +230,14 @@ AnySetting = (
     | TaskSchema
     | SchemaPolicy
     | HubMember
+    | VoterSet
     | StorageCap
     | CapConsent
     | RetentionLimit
     | Credential
     | SiteRegistration
 )
-HUB_BOOTSTRAP_TYPES = (HubMember, Credential, RenewedToken, SiteAccess)  # Needed before a hub's first sync.
+HUB_BOOTSTRAP_TYPES = (HubMember, VoterSet, Credential, RenewedToken, SiteAccess)  # Needed before a hub's first sync.
 S = TypeVar("S", bound=Setting)
 
 _decoder: msgspec.msgpack.Decoder[AnySetting] = msgspec.msgpack.Decoder(AnySetting)

@@ -6,7 +6,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from replayhub.catalog.records import ID_BYTES, MAX_IDS_PER_PRUNE, MAX_SEQUENCE, Add, Kind, Prune, Run, get_kind
-from replayhub.catalog.settings import AnySetting, CapConsent, HubMember, RetentionLimit, StorageCap
+from replayhub.catalog.settings import AnySetting, CapConsent, HubMember, RetentionLimit, StorageCap, VoterSet
 from replayhub.errors import InvalidRequestError
 from replayhub.names import Name
 from replayhub.segment.header import MAX_SEGMENT_BYTES
@@ -84,6 +84,8 @@ def _validate_setting(setting: AnySetting) -> None:
         counts.append(setting.capacity_bytes or 0)
     elif isinstance(setting, StorageCap | CapConsent):
         counts.append(setting.cap_bytes or 0)
+    elif isinstance(setting, VoterSet):
+        counts.append(setting.epoch)
     elif isinstance(setting, RetentionLimit):
         counts.extend(filter(None, [setting.limit_bytes, *setting.caps.values()]))
     if not all(0 <= count < 2**63 for count in counts):

@@ -6,6 +6,7 @@ import click
 
 from replayhub.cli import options
 from replayhub.cli.output import print_result, require_confirmation
+from replayhub.client.confirmation import confirm_changes
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError
 from replayhub.transport.kit import load_kit
@@ -39,11 +40,14 @@ def reissue_kit(
         raise click.UsageError("--address needs a site's agent.toml. A hub's address cannot change.")
     if not is_confirmed:
         require_confirmation(f"Replace the token in {kit_path}? Every copy of this kit stops working.")
+    hub = None
     if role == "agent":
         reissue.reissue_agent_kit(directory, address)
     else:
-        reissue.reissue_operator_kit(kit_path, reason, timeout_seconds)
+        hub = reissue.reissue_operator_kit(kit_path, reason, timeout_seconds)
     text = f"{kit_path} has a new token. Replace its copies and backups."
     if address:
         text += f"\nIf 'listen' in site.toml does not cover {address}, change it and restart the site."
     print_result({"kit": kit_path, "role": role}, text, as_json=as_json)
+    if hub:
+        confirm_changes(hub)

@@ -75,7 +75,7 @@ def command(
 ) -> None:
     """Stream one hub's live catalog.
 
-    Each line has a segment's ID, time, size, task and SITE/AGENT. Fails if the hub is not ready.
+    Each line has a segment's ID, time, size, task and SITE/AGENT. Fails if the hub may lack a confirmed prune.
     """
     format_entry = format_json if as_json else _format_entry
     for entries in iterate_selected_pages(kit_path, hub_name, tasks, sites, agents, since, until, timeout_seconds):
@@ -97,7 +97,7 @@ def iterate_selected_pages(
     check_time_range(since, until)
     client = NetworkClient(load_kit(kit_path), timeout_seconds)
     client.check_site_names(sites)
-    hub = client.select_ready_hub(hub_name)
+    hub = client.select_ready_hub(hub_name, is_for_listing=True)
     # Sites may list segments whose adds only removed hubs stored.
     abandoned_names = (
         iterate_site_names(hub.connection) if client.site_status else iterate_abandoned_names(client, tasks, agents)

@@ -12,6 +12,7 @@ import msgspec
 from replayhub.cli import options
 from replayhub.cli.output import Progress, print_result, require_confirmation
 from replayhub.client.clocks import compute_prune_cutoff
+from replayhub.client.confirmation import attempt_confirmation
 from replayhub.client.health import describe_unanswered_hubs
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import (
@@ -78,7 +79,8 @@ def command(
 
     Selects the segments that match every selector, shows a preview, and prunes exactly the previewed IDs. An ID that
     is given without other selectors need not be listed yet. With other selectors, exits with 1 after the prune if hubs
-    that are absent may list further matches. Backups, pulled files and agents' buffers keep their copies.
+    that are absent may list further matches. Also exits with 1 if the prune is in effect, but no majority of the hubs
+    has confirmed it. Backups, pulled files and agents' buffers keep their copies.
     """
     if reason is None and not dry_run:
         raise click.UsageError("Missing option '--reason'. Only --dry-run needs none.")
@@ -100,7 +102,7 @@ def command(
     uncertain_ids: list[str] = []
     with progress:
         if explicit_ids is not None and segment_filter == SegmentFilter():
-            if dry_run and (status := client.fetch_status(hub.name)).unanswered_hubs:
+            if dry_run and (status := client.fetch_status(hub.name)).unanswered_hubs and not status.may_list:
                 raise UnavailableError(f"{describe_unanswered_hubs(status)} Without --dry-run, it prunes these IDs.")
             plan.select_ids(explicit_ids)
         else:
@@ -111,9 +113,10 @@ def command(
             if unlisted_uploads and explicit_ids is not None:
                 unlisted_uploads.segment_ids = {item for item in unlisted_uploads.segment_ids if item in explicit_ids}
             incompleteness = catch_up_catalog(hub)
-            if incompleteness and (names := client.fetch_status(hub.name).unanswered_hubs):
+            if incompleteness and not (status := client.fetch_status(hub.name)).may_list:
+                names = ", ".join(status.unanswered_hubs) or "its peers"
                 raise UnavailableError(
-                    f"Nothing was pruned. The selected hub cannot list segments: it has yet to ask {', '.join(names)} "
+                    f"Nothing was pruned. The selected hub cannot list segments: it has yet to ask {names} "
                     "whether its disk was rolled back. Start, reconnect or remove those hubs, or prune by ID."
                 )
             plan.select_matches(segment_filter, explicit_ids)
@@ -127,13 +130,14 @@ def command(
     if not (count or may_be_empty or incompleteness or uncertain_ids or has_abandoned_match(client, segment_filter)):
         raise NotFoundError("The selectors match no segment. If that is expected, pass --expect-count 0.")
 
-    propagation, summary = Propagation([], []), "Nothing was pruned."
+    propagation, summary, problems = Propagation([], []), "Nothing was pruned.", []
     if count and reason and not dry_run:
         if not is_confirmed and expect_count is None:
             question = f"Prune {format_count(count, 'segment')}? This cannot be undone."
             require_confirmation(question, f"--expect-count {count} or --yes")
         with progress:
             plan.prune_segments(reason)
+        problems = list(filter(None, [attempt_confirmation(hub)]))
         propagation = wait_for_propagation(client, hub.name)
         summary = f"Pruned {format_count(count, 'segment')}. {_format_propagation(propagation)}"
     if reason and not dry_run and segment_filter != SegmentFilter() and not incompleteness:
@@ -143,7 +147,9 @@ def command(
     )
     print_result(result, summary, as_json=as_json)
     if incompleteness:
-        raise UnavailableError(f"Further segments may match, because {incompleteness}, and run the command again.")
+        problems.append(f"Further segments may match, because {incompleteness}, and run the command again.")
+    if problems:
+        raise UnavailableError(" ".join(problems))
     if uncertain_ids:
         raise ConflictError(
             "The clocks disagreed when these segments were saved, so they may be in the time range, but were not "

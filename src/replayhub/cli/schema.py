@@ -8,6 +8,7 @@ import msgspec
 from replayhub.catalog.settings import SchemaPolicy, TaskSchema
 from replayhub.cli import options
 from replayhub.cli.output import format_table, print_result
+from replayhub.client.confirmation import confirm_changes
 from replayhub.client.connection import NodeConnection
 from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import send_ordered_change
@@ -25,12 +26,14 @@ _task_argument = click.argument("task", type=options.create_name_type("task"))
 def _send_change(kit_path: Path, request: SetSchema | SetSchemaPolicy, text: str, *, as_json: bool) -> None:
     client = NetworkClient.from_admin_kit(kit_path, TIMEOUT_SECONDS)
     key = (TaskSchema, request.task) if isinstance(request, SetSchema) else (SchemaPolicy, "network")
-    send_ordered_change(client, kit_path, client.select_ready_hub(), request, key)
+    hub = client.select_ready_hub()
+    send_ordered_change(client, kit_path, hub, request, key)
     if isinstance(request, SetSchema):
         client.settings.apply(TaskSchema(name=request.task, columns=request.columns, version=2**63))
         text += f" {_describe_policy(is_required=client.settings.requires_schemas)}"
     result = {name: value for name, value in msgspec.structs.asdict(request).items() if name != "version"}
     print_result(result, f"{text} Each site applies this when it next syncs.", as_json=as_json)
+    confirm_changes(hub)
 
 
 def _fetch_schemas(kit_path: Path) -> SchemaList:

@@ -12,6 +12,7 @@ from replayhub.cli.options import ADDRESS, REQUEST_TIMEOUT_SECONDS
 from replayhub.cli.output import format_json, format_table, format_timestamp, print_result, require_confirmation
 from replayhub.cli.process_exit import skip_finalization
 from replayhub.cli.serve import create_serve_command
+from replayhub.client.confirmation import confirm_changes
 from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import send_ordered_change
 from replayhub.deployment.inventory import SiteEntry
@@ -59,7 +60,8 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
         if not is_confirmed:
             require_confirmation(f"Invalidate every token of {name}? It is disconnected until it uses the new code.")
         request = InviteSite(name, "", lifetime_seconds, is_reissue, reason, should_keep_cursors=should_keep_cursors)
-        code, expiry_time = invite_site(client, kit_path, request, hub_name)
+        hub = client.select_ready_hub(hub_name)
+        code, expiry_time = invite_site(client, kit_path, request, hub.name)
         text = encode_join_code(code)
         print_result({"name": name, "code": text, "expiry_time": expiry_time}, text, as_json=as_json)
         click.echo(
@@ -67,6 +69,8 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
             f"At {name}, save it as code.txt, and run: replayhub site join - --address HOST:PORT < code.txt",
             err=True,
         )
+        if is_reissue:  # An addition withdraws nothing.
+            confirm_changes(hub)
 
     return options.yes_option(_keep_cursors_option(print_join_code)) if is_reissue else print_join_code
 
@@ -91,6 +95,7 @@ def _create_access_command(command_name: str, state: AccessState, description: s
             send_ordered_change(client, kit_path, hub, request, (SiteAccess, name))
         text = f"{name} is {state}. A hub that is down or cut off applies this when it next syncs."
         print_result({"name": name, "state": state}, text, as_json=as_json)
+        confirm_changes(hub)
 
     return options.yes_option(set_access) if state == "revoked" else set_access
 

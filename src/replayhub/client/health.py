@@ -99,8 +99,9 @@ def describe_single_copies(hub: HubStatus) -> str:
 
 
 def describe_unanswered_hubs(hub: HubStatus) -> str:
+    actions = "finish a drain" if hub.may_list else "list segments or finish a drain"
     return (
-        f"{hub.name} cannot list segments or finish a drain: it has yet to ask {', '.join(hub.unanswered_hubs)} "
+        f"{hub.name} cannot {actions}: it has yet to ask {', '.join(hub.unanswered_hubs)} "
         "whether its disk was rolled back. Start, reconnect or remove those hubs."
     )
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 import tomli_w
 
-from replayhub.catalog.settings import AnySetting, Credential, HubMember, Role
+from replayhub.catalog.settings import AnySetting, Credential, HubMember, Role, VoterSet
 from replayhub.config_files import write_private_file
 from replayhub.deployment.certificates import (
     KeyPair,
@@ -64,7 +64,7 @@ def provision_network(directory: Path, inventory: Inventory) -> None:
     ]
     network_id = secrets.token_hex(8)
     authority = create_authority(f"replayhub network {network_id}")
-    network = Network(network_id, authority.certificate_pem, [*members, *credentials])
+    network = Network(network_id, authority.certificate_pem, [*members, VoterSet.create_first(members), *credentials])
 
     directory.mkdir(mode=0o755, parents=True, exist_ok=True)
     write_private_file(directory / AUTHORITY_KEY_NAME, authority.key_pem)

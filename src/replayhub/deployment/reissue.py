@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from replayhub.client.network import NetworkClient
+from replayhub.client.network import HubConnection, NetworkClient
 from replayhub.config_files import read_text, write_private_file
 from replayhub.deployment.certificates import renew_server_certificate
 from replayhub.deployment.config import NodeDirectory
@@ -16,8 +16,11 @@ from replayhub.transport.messages.access import ReplaceOperatorToken
 from replayhub.transport.tokens import create_token, hash_token
 
 
-def reissue_operator_kit(kit_path: Path, reason: str, timeout_seconds: float) -> None:
-    """Resumes when it is repeated. The new kit is durable before the old one is void, so one of them always works."""
+def reissue_operator_kit(kit_path: Path, reason: str, timeout_seconds: float) -> HubConnection:
+    """Return the hub that made the change. Resumes when it is repeated.
+
+    The new kit is durable before the old one is void, so one of them always works.
+    """
     kit_path = kit_path.resolve()
     next_path = kit_path.with_name(f"{kit_path.name}.next")
     if not (next_path.exists() and _is_accepted(next_path, timeout_seconds)):
@@ -26,18 +29,20 @@ def reissue_operator_kit(kit_path: Path, reason: str, timeout_seconds: float) ->
         write_kit(next_path, msgspec.structs.replace(client.kit, token=token, urls=client.urls))
         client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(token), reason, is_provisional=True))
     next_path.replace(kit_path)
-    _confirm_replacement(kit_path, reason, timeout_seconds)
+    return _confirm_replacement(kit_path, reason, timeout_seconds)
 
 
-def _confirm_replacement(kit_path: Path, reason: str, timeout_seconds: float) -> None:
+def _confirm_replacement(kit_path: Path, reason: str, timeout_seconds: float) -> HubConnection:
     """Only a token that is in `kit_path` is confirmed, so the token of an abandoned attempt never prevails over it."""
     try:
         client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
-        client.select_ready_hub().send_change(ReplaceOperatorToken(hash_token(client.kit.token), reason))
+        hub = client.select_ready_hub()
+        hub.send_change(ReplaceOperatorToken(hash_token(client.kit.token), reason))
     except UnavailableError as error:
         raise UnavailableError(
             f"{kit_path} has a new token, which is not confirmed. Run the command again with this file. {error}"
         ) from error
+    return hub
 
 
 def _is_accepted(kit_path: Path, timeout_seconds: float) -> bool:

@@ -23,6 +23,8 @@ from replayhub.hub.catalog.removal_syncs import RemovalSyncs
 from replayhub.hub.catalog.schema_requests import SchemaRequests
 from replayhub.hub.membership import changes
 from replayhub.hub.membership.recall_requests import RecallRequests
+from replayhub.hub.quorum.quorum_sync import QuorumSync
+from replayhub.hub.quorum.voter_changes import VoterChanges
 from replayhub.hub.recovery.disk_gossip import DiskGossip
 from replayhub.hub.recovery.disk_states import ProgressFilter
 from replayhub.hub.recovery.readiness import Readiness
@@ -59,7 +61,7 @@ from replayhub.store.cache import SegmentCache
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.chunk_scheduler import ChunkScheduler
-from replayhub.transport.messages import access, admin, recovery, replication, safety, status, sync
+from replayhub.transport.messages import access, admin, quorum, recovery, replication, safety, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.messages.retention import AcceptCapPrune, ConfirmCurrentCaps, PrepareCapPrune
 from replayhub.transport.service import Principal, Route, SegmentSource
@@ -100,6 +102,8 @@ class Hub(Node):
         tie_breaker = ConflictResolver(self.catalog.settings, self.author, self.durable_files, self.links)
         self.auditor.break_tie = tie_breaker.prepare_replacement
         self.sync = AntiEntropy(self, self.get_hub_state)
+        self.quorum = QuorumSync(self.name, self.catalog, self.links, self.disk)
+        self.voter_changes = VoterChanges(self.name, self.catalog, self.quorum, self.author, environment.create_nonce)
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.name, self.catalog.settings, self.replicas)
@@ -141,7 +145,7 @@ class Hub(Node):
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
         schemas = SchemaRequests(self.author)
         credentials = self.access = CredentialRequests(self, self.author)
-        catalog = CatalogRequests(self, self.author, self.sync)
+        catalog = CatalogRequests(self, self.author, self.sync, self.check_may_list)
         recalls = RecallRequests(self, self.author, self.replicas.index, self.reports)
         return {
             sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
@@ -158,6 +162,8 @@ class Hub(Node):
             replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
             replication.ListUnavailableSegments: Route(HUBS + SITES + OPERATORS, self.unavailable_lists.handle_list),
+            quorum.JoinQuorum: Route(HUBS, self.quorum.handle_join),
+            quorum.ConfirmChanges: Route(OPERATORS, self.quorum.handle_confirm),
             ConfirmCurrentCaps: Route(HUBS, self.retention.caps.handle_confirm_caps),
             PrepareCapPrune: Route(HUBS, self.retention.quorum.handle_prepare),
             AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
@@ -167,7 +173,7 @@ class Hub(Node):
             replication.GetSiteReport: Route(SITES, self.reports.handle_get),
             replication.CopySiteReport: Route(HUBS, self.reports.handle_copy, needs_readiness=False),
             status.GetStatus: Route(HUBS + SITES + OPERATORS, self._handle_get_status, needs_readiness=False),
-            status.ListSegments: Route(SITES + OPERATORS, catalog.handle_list),
+            status.ListSegments: Route(SITES + OPERATORS, catalog.handle_list, needs_readiness=False),
             admin.LookUpSegments: Route(OPERATORS, catalog.handle_look_up),
             admin.CatchUpCatalog: Route(OPERATORS, catalog.handle_catch_up),
             admin.PruneSegments: Route(OPERATORS, catalog.handle_prune),
@@ -206,6 +212,8 @@ class Hub(Node):
             self.rollback_check.run(progress.consume_change, max_unanswered_count=0),
             self.disk_gossip.run(),
             self.readiness.complete_startup(),
+            repeat_forever(self.quorum.complete_start),
+            repeat_forever(self.voter_changes.update_voters),
             self.scheduler.grant_turns(),
             repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
             repeat_forever(self.readiness.complete_recovery),
@@ -240,6 +248,18 @@ class Hub(Node):
 
     def get_not_ready_reason(self) -> str | None:
         return self._catalog_stall or self.readiness.get_not_ready_reason()
+
+    @property
+    def may_list(self) -> bool:
+        """Q3: it has read every confirmed prune, or else all peers have answered its rollback check (R11)."""
+        if self.quorum.has_complete_read:
+            return not (self._catalog_stall or self.readiness.get_listing_obstacle())
+        return self.is_ready and self.rollback_check.is_confirmed
+
+    def check_may_list(self) -> None:
+        if not self.may_list:
+            self.check_ready()
+            self.check_disk_confirmed()
 
     async def _detect_catalog_stall(self) -> None:
         """A hub that cannot commit misses adds and prunes although it is connected (P4)."""
@@ -317,7 +337,7 @@ class Hub(Node):
         if not is_peer and (not is_site_read_on_full_disk or self.readiness.get_not_ready_reason()):
             self.check_ready()
         if principal.role == "operator":  # A site asks only for what its own catalog lists.
-            self.check_disk_confirmed()
+            self.check_may_list()
         await self.sync.check_peer_access(principal)
         peer_heads = (link.heads for link in self.links if link.heads)
         if not is_peer and self.catalog.merge_monitor.may_forbid_read(principal.name, segment_id, peer_heads):
@@ -362,6 +382,7 @@ class Hub(Node):
             **self.get_common_status(),
             state=self._get_state_name(),
             waiting_for=[] if self.is_ready else self.readiness.list_awaited_hubs(),
+            may_list=self.may_list,
             unanswered_hubs=self.rollback_check.list_unanswered_hubs(),
             recovery_fault=self.readiness.salvage.fault or self.readiness.get_startup_fault(),
             replica_count=sum(group.replica_count for group in held),

@@ -62,8 +62,8 @@ def _describe_action(setting: settings.Setting) -> str | None:
             action = "operator reissue" if setting.role == "operator" else None  # A hub's is part of "hub add".
         case settings.CapConsent(cap_bytes=None):
             action = None  # It consents to nothing.
-        case settings.PruneSelectors():
-            action = None  # It is part of "prune".
+        case settings.PruneSelectors() | settings.VoterSet():
+            action = None  # It is part of "prune", or of a change of members.
         case settings.RenewedToken():
             action = "token renew"
         case settings.TaskSchema():

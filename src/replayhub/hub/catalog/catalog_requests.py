@@ -1,6 +1,7 @@
 """Requests that list, prune or audit the catalog."""
 
 import contextlib
+from collections.abc import Callable
 
 from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Dot, Kind
@@ -30,7 +31,8 @@ BULK_PRUNE_RECORD_SIZE = 128  # An upload's commit can wait behind one record, a
 
 
 class CatalogRequests:
-    def __init__(self, node: Node, author: RecordWriter, sync: AntiEntropy) -> None:
+    def __init__(self, node: Node, author: RecordWriter, sync: AntiEntropy, check_may_list: Callable[[], None]) -> None:
+        self._check_may_list = check_may_list
         self._node = node
         self._catalog = node.catalog
         self._author = author
@@ -38,7 +40,7 @@ class CatalogRequests:
         self._has_checkpoint = False
 
     async def handle_list(self, _principal: Principal, request: ListSegments) -> SegmentPage:
-        self._node.check_disk_confirmed()
+        self._check_may_list()
         return self._node.list_segments(request)
 
     async def handle_look_up(self, _principal: Principal, request: LookUpSegments) -> SegmentLookup:

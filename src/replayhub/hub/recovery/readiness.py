@@ -25,13 +25,17 @@ class Readiness:
         self._has_caught_up = False  # R2: with all peers but one, while they had all their records.
 
     def get_not_ready_reason(self) -> str | None:
-        if self._node.disk.is_recovering and self.salvage.fault:
-            return f"is recovering. {self.salvage.fault.removesuffix('.')}"
-        if self._node.disk.is_recovering:
+        if self._node.disk.is_recovering and not self.salvage.fault:
             return (
                 f"is recovering, and has yet to catch up with: {', '.join(self.list_awaited_hubs()) or 'its files'}. "
                 "If one of these hubs is lost, remove it with 'replayhub hub remove --dead --abandon-last-copies'"
             )
+        return self.get_listing_obstacle()
+
+    def get_listing_obstacle(self) -> str | None:
+        """Like `get_not_ready_reason`, except for a recovery that only awaits peers, which a complete read replaces."""
+        if self._node.disk.is_recovering and self.salvage.fault:
+            return f"is recovering. {self.salvage.fault.removesuffix('.')}"
         if self._node.follower.is_sealed:
             return "is leaving the network"
         if not self.has_started:

@@ -13,12 +13,12 @@ from replayhub.catalog.records import Add, Kind, get_kind
 from replayhub.catalog.settings import SiteRegistration, StorageCap
 from replayhub.catalog.view import Totals
 from replayhub.hub.catalog.record_writer import RecordWriter
+from replayhub.hub.quorum.forwarding import relay_request
 from replayhub.hub.retention import capacity
 from replayhub.hub.retention.limit_changes import CapPublisher
 from replayhub.hub.retention.paxos import PrunePaxos
 from replayhub.hub.retention.prune_order import select_victims
 from replayhub.hub.retention.usage_index import UsageIndex
-from replayhub.hub.retention.vote_forwarding import relay_request
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.node.base import Node
 from replayhub.transport.messages.retention import AcceptCapPrune, CapPruneConfirmation
@@ -90,7 +90,7 @@ class Retention:
         learned = await self._get_learned_positions()
         victims = await self._accept_proposal(request)
         confirmation = CapPruneConfirmation([add.id for add in victims], self._list_unlearned(victims, learned))
-        return await relay_request(self._node, request, confirmation)
+        return await relay_request(self._node.links, request, confirmation)
 
     async def _has_excess(self) -> bool:
         if capacity.compute_prune_limit(self._catalog.settings) == math.inf:

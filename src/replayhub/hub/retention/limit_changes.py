@@ -9,14 +9,14 @@ from replayhub.catalog.vectors import covers
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, UnavailableError
 from replayhub.hub.catalog.record_writer import RecordWriter
-from replayhub.hub.retention import capacity
-from replayhub.hub.retention.usage_index import UsageIndex
-from replayhub.hub.retention.vote_forwarding import (
+from replayhub.hub.quorum.forwarding import (
     CONFIRMATION_TIMEOUT_SECONDS,
     RELAY_PROBE_INTERVAL_SECONDS,
     collect_answers,
     relay_request,
 )
+from replayhub.hub.retention import capacity
+from replayhub.hub.retention.usage_index import UsageIndex
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
 from replayhub.transport.messages.retention import CapsConfirmation, ConfirmCurrentCaps
@@ -190,4 +190,4 @@ class CapPublisher:
         if not self.is_published() or request.caps != capacity.get_current_caps(self._settings):
             raise ConflictError(f"Hub {self._node.name} knows other storage caps than the request's.")
         confirmation = CapsConfirmation(self._catalog.vector.heads | self._catalog.pending_heads)
-        return await relay_request(self._node, request, confirmation)
+        return await relay_request(self._node.links, request, confirmation)

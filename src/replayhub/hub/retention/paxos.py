@@ -9,8 +9,8 @@ from collections.abc import Callable
 from replayhub.catalog.database import Transaction
 from replayhub.concurrency import Signal, get_time
 from replayhub.errors import UnavailableError
+from replayhub.hub.quorum.forwarding import RELAY_PROBE_INTERVAL_SECONDS, Answer, collect_answers, relay_request
 from replayhub.hub.retention.capacity import get_current_caps
-from replayhub.hub.retention.vote_forwarding import RELAY_PROBE_INTERVAL_SECONDS, Answer, collect_answers, relay_request
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
 from replayhub.transport.messages.base import Request
@@ -69,7 +69,7 @@ class PrunePaxos:
 
     async def handle_prepare(self, _principal: Principal, request: PrepareCapPrune) -> CapPruneVote:
         self._node.check_ready()  # R12: by the end of a recovery, it has the prunes of any vote that it has forgotten.
-        return await relay_request(self._node, request, await self.store_vote(request.ballot))
+        return await relay_request(self._node.links, request, await self.store_vote(request.ballot))
 
     async def store_vote(self, ballot: Ballot, victim_ids: list[str] | None = None) -> CapPruneVote:
         """Promise `ballot` and accept any `victim_ids`, unless a higher ballot is promised. Return the durable vote."""

@@ -1,4 +1,4 @@
 """Request and response types. `FooBar` is sent as `POST /v1/foo-bar`, in JSON or MessagePack.
 
-Adjacent releases interoperate because receivers ignore unknown fields, and every new field has a default.
+Receivers ignore unknown fields. A new field of a documented request needs a default, for users' programs.
 """

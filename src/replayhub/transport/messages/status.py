@@ -142,7 +142,8 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     is_counting_copies: bool = False  # `under_replicated_count` and `lost_count` may still be too low.
     storage_faults: list[str] = []  # Sentences on what keeps the hub from checking or repairing replicas.
     unreported_seconds: dict[str, float] = {}  # For how long each joined site has had no valid report. Operators only.
-    unanswered_hubs: list[str] = []  # It lists nothing until these have answered its rollback check (R11).
+    may_list: bool = True  # It answers `ListSegments`, which it may do before its recovery has ended (Q3).
+    unanswered_hubs: list[str] = []  # It finishes no drain until these have answered its rollback check (R11).
     recovery_fault: str | None = None  # Why its recovery cannot end, although every member has answered.
 
     def estimate_seconds_until_full(self) -> float | None:

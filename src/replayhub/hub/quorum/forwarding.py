@@ -1,13 +1,13 @@
-"""Relays the requests of R10 to hubs that their sender cannot dial, so that any connected majority can answer."""
+"""Forwards the requests of Q1 and R10 to hubs that the sender cannot dial, so any connected majority can answer."""
 
 from collections.abc import Iterable, Sequence
 from typing import Any, TypeVar, cast
 
 import msgspec
 
-from replayhub.node.base import Node
-from replayhub.node.links import HubLink, call_each
+from replayhub.node.links import HubLink, HubLinks, call_each
 from replayhub.transport.messages.base import Request
+from replayhub.transport.messages.quorum import JoinQuorum, QuorumAnswer
 from replayhub.transport.messages.retention import (
     AcceptCapPrune,
     CapPruneConfirmation,
@@ -20,7 +20,7 @@ from replayhub.transport.messages.retention import (
 CONFIRMATION_TIMEOUT_SECONDS = 3.0
 RELAY_PROBE_INTERVAL_SECONDS = 5.0
 
-Answer = TypeVar("Answer", CapsConfirmation, CapPruneVote, CapPruneConfirmation)
+Answer = TypeVar("Answer", CapsConfirmation, CapPruneVote, CapPruneConfirmation, QuorumAnswer)
 
 
 async def collect_answers(
@@ -36,9 +36,9 @@ async def collect_answers(
 
 
 async def relay_request(
-    node: Node, request: ConfirmCurrentCaps | PrepareCapPrune | AcceptCapPrune, own_answer: Answer
+    all_links: HubLinks, request: ConfirmCurrentCaps | PrepareCapPrune | AcceptCapPrune | JoinQuorum, own_answer: Answer
 ) -> Answer:
     """Return `own_answer` with the answers of the hubs in `request.relay_names`."""
-    links = [link for link in node.links.list_reachable() if link.name in request.relay_names]
+    links = [link for link in all_links.list_reachable() if link.name in request.relay_names]
     answers = await collect_answers(links, cast("Request[Any]", request), request.relay_names) if links else {}
     return msgspec.structs.replace(own_answer, relayed_answers=answers)

@@ -1,0 +1,124 @@
+# Majority starts
+
+## The problem
+
+In 0.2.0 a record takes effect on any two hubs. So only *all* other hubs can tell a starting hub that it lost none, and only
+all but one can tell a site. Each added hub lowered availability: with one of six hubs down, a restarted hub listed nothing
+(EH6), and with two down, a restarted site saved nothing. The design below needs a majority only to start a node and to
+report a change as confirmed.
+
+## State
+
+| Step | State |
+|---|---|
+| 1. Q1, with forwarding | Built: `hub/quorum/quorum_sync.py`. The simulator's oracle checks that no complete read misses a confirmed prune. |
+| 2. Q8, voter changes | Modelled, then built: `hub/quorum/voter_changes.py`. |
+| 3. Q2 | Built for prunes, schemas, site access and reissues. Not for discards, additions, member changes, or the prunes of `hub import`. |
+| 3. Q3 for hubs | Built for **listing**. A rebuilt hub stays `recovering`, and answers no site, until every member has answered. |
+| 4. Epochs, Q4, Q5, Q7 | Only modelled. |
+| 5. Q3 and Q6 for sites; deletion of the old checks | Only modelled. Sites still need all hubs but one. |
+
+The rollback check (R11) and the recovery (R12) still run. Together they are what the design calls *complete*: drains, recalls by
+selector, dead-hub removals, cap votes and sites' recoveries rely on them, unchanged. A hub also still lists once all peers have
+answered its rollback check, because that works over one-way links, where a hub that nobody can dial answers no sync.
+
+To let a rebuilt hub serve sites before step 5, these must first stop taking "it answers a site" for "it has lost nothing":
+`_covers_hub` in `site/recovery/procedure.py`, the routes `SwapDiskState`, `GetSiteReport` and `GetRemovalSync`, the choice of the best
+hub, which witnesses a site's commits, and `wait_for_reachable_hubs`. Step 5 deletes all of them, so it is cheaper to do that first.
+
+## Fault model
+
+- Any crashes, pauses and partitions. No clones or memory snapshots. A hub that was removed as dead stays stopped.
+- A site's disk may be emptied or rolled back at any time.
+- Hubs lose data one at a time. For confirmed records, a loss ends with the hub's start, and *known* losses (an empty disk, an
+  invalid `marker`) may overlap. Otherwise it ends once the hub is complete.
+
+## Rules
+
+- **Q1 Quorum sync.** A majority stores a batch; then the *same processes* return their records and reports. The read is *complete*
+  if ⌈N/2⌉ answers remain after discounting all hubs with a known loss or, without those, one starting hub.
+- **Q2 Effect.** Records take effect on two hubs. Prunes, settings and discards exit with 0 only once confirmed, and otherwise
+  print "in effect, not confirmed". Rejections, agent removals and agent token replacements succeed, and say whether they are confirmed.
+- **Q3 Start.** Every start needs a complete read.
+  - Until then, a hub lists nothing. Without a known loss, it saves, syncs, serves and prunes by ID after one peer's sync.
+    It is *complete* once it has also caught up with every other hub since its start.
+  - A site then confirms an epoch above all it knows. Until then it only queues publications; opens stay pending, and a discard
+    only holds its file.
+  - With 2 or 3 hubs, a site also starts on all hubs but one. Starting hubs count only if neither they nor the site have a known loss.
+- **Q4 Report.** Opens, loads, commits, rejections, removals and discards are local. Every write of a started site advances its
+  version, (epoch, counter). It confirms its report in the background, and hubs keep the highest. A start adopts the highest of
+  disk and read. Nothing is merged.
+- **Q5 Tickets.** An open, load or removal has its version as a ticket. Lower tickets are fenced. After a start, a process with an
+  equal or higher ticket becomes the owner and restores its cursor. Cursors keep dots that the catalog lacks.
+- **Q6 Presumption.** After an unproven start, every delivery is `redelivered`, and listings are marked incomplete, until the site
+  has caught up with N−1 complete hubs. Everything then listed counts as handed. Restarts keep this state.
+- **Q7 Seal.** A start is *proven* if its read is complete, shows no epoch unknown to the disk's last start, and the disk's version
+  equals a seal. A site writes its seal to tmpfs before each response, and to the hubs when it stops cleanly. Its first start ever is proven.
+- **Q8 Voters.** A sync needs a complete read of the voter set that was installed when it began, and of each later proposal that it
+  finds. Or it needs all members. Any hub proposes a set, runs two syncs, and installs it, which ends all earlier sets.
+
+Round 2 proves an instant at which a majority held the batch. Every complete read intersects it in a hub without a loss, so
+confirmed data is permanent. Epochs are confirmed before their use, so the highest report includes every confirmed operation. A
+proven disk has every hand-over; otherwise each earlier delivery has an add on two hubs, of which N−1 complete hubs include one.
+
+For steps 4 and 5: a site's first epoch is above its `recovery_count`, and a plain upgrade should raise no `redelivered` flag. They
+delete `node/rollback_check.py`, `hub/recovery/disk_*.py`, `hub/sites/report_replication.py` and `site/recovery/cursor_merge.py`.
+`QuorumAnswer` has to carry the site's report, and sites need the route `JoinQuorum`.
+
+## The model
+
+`tests/quorum_model` checks Q1 exhaustively within bounds, and samples Q1 to Q8. `rules.py` and `voters.py` list each rule that can be
+removed, the cheaper designs that deliver a segment twice as unseen, and the residual windows. `python -m tests.quorum_model VARIANT`
+prints a sampled counterexample. Do not simplify a rule without running it.
+
+Q8 is a separate model with hubs only, and with one loss at a time. Seeds 0 to 19,999, with 29,052 voter changes, have no violation.
+
+## Voter changes: the options
+
+| Option | Result |
+|---|---|
+| A majority of the members that a hub knows | Members change on two hubs, and a removal hands records to only two, so a majority of the rest can lack a confirmed one. The model has a counterexample. |
+| One change at a time through a Paxos register, as first planned | Not built or modelled. The cap register forgets votes in a rollback (EH7), and several concurrent member changes would queue behind it. |
+| Voters change only when all members answer | Not built. With one hub down for good, every addition would leave the voters outdated. |
+| **Joint quorums over all open proposals, without consensus** | Chosen. It needs one setting type and Q1 itself. Of two concurrent proposers, at least one reads the other's proposal. |
+
+"All members" serves three purposes with one rule. It is the quorum of 0.2.0, so an upgraded network needs no other migration: its
+first proposal reads everything and confirms it. It replaces a majority that the operator has removed. And it lets 2 or 3 hubs start.
+The product accepts it with at most one known loss, so that several damaged catalogs still wait for their salvage.
+
+What the model changed:
+
+- **A confirmation needs a complete read, not a bare majority**. A rolled-back voter has forgotten a proposal, so a writer
+  confirms on old voters that nobody reads any more. That made three hubs worse than in 0.2.0: with one down and
+  another restarted, a prune was not confirmed, which two existing tests showed. So any two of three voters confirm, and a
+  transfer needs all three instead.
+- **The first design had a bug**. A rolled-back hub received removals before an addition, believed itself the only member,
+  and completed a read alone. "All members" now includes the successors that each removal names.
+- **A sync keeps the voters with which it began.** Otherwise it can count answers that precede the transfer.
+
+The first sampler found counterexamples for only one of six removed rules in 1,000 seeds, so its "no violation" meant little. It
+copied all records with each message, and asked many peers. With minimal quorums, small voter sets, and gossip of one kind of
+record at a time, it found the bug, and counterexamples for four of the eight rules; `test_model.py` scripts the other four. So
+Q8 rests on a sampler that is known to miss such orders, and on the argument in `voter_changes.py`. An exhaustive search would be better.
+
+Outside the model: `node.json` keeps voter sets, so a rebuilt hub can know a proposal that is in none of its records. A hub that
+finishes another's proposal therefore publishes it again.
+
+## Measurements
+
+Single runs of real processes on loopback, on three saturated cores, so the times are upper bounds.
+
+| Six hubs: seconds until the hub lists every segment | 0.2.0 | Now |
+|---|---|---|
+| Restart, one hub down | Over 60 | 2.8 |
+| Restart, two hubs down | Not run | 2.5 |
+| Rebuild, two hubs down | Over 60 | 2.6 |
+
+A confirmation at three hubs took 45 ms at the median of 20, and 23 ms with one down. A sync asks every reachable hub twice, so its
+cost still grows with their number. It also waits up to 3 s for a paused hub whose link is not yet down.
+
+Simulator seeds 40 to 139 pass, with 89 confirmations, 56 refused ones, and 200 complete reads that were checked against an earlier
+confirmation. The simulator heals every fault, so only the scripts in `test_quorum.py` keep a minority down for good.
+
+`check_listings_grow` in `tests/faults/checker.py` still requires that a hub's listing never shrinks across a wipe. Q3 permits that
+for an add whose only other copy is on an absent hub. If a run shows it, the checker needs that exception.

@@ -1,0 +1,103 @@
+"""Q1: a majority stores a batch of records, and then the same processes show what they hold.
+
+The second round proves an instant at which all of them held the batch. Every later complete read meets one of them
+that has lost nothing since, so the batch is *confirmed*. Anti-entropy moves the records.
+"""
+
+import asyncio
+from typing import NamedTuple
+
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.records import Kind, get_kind
+from replayhub.catalog.vectors import Heads, covers
+from replayhub.concurrency import get_time
+from replayhub.errors import UnavailableError
+from replayhub.hub.quorum.forwarding import collect_answers, relay_request
+from replayhub.hub.quorum.voter_sets import Purpose, find_installed_set, is_sync_complete
+from replayhub.node.disk_identity import DiskIdentity
+from replayhub.node.links import HubLinks
+from replayhub.transport.messages.quorum import ConfirmChanges, JoinQuorum, QuorumAnswer, VoterState
+from replayhub.transport.service import Principal
+
+STORE_TIMEOUT_SECONDS = 1.0  # A forwarded request waits twice within the timeout of its sender.
+MERGE_TIMEOUT_SECONDS = 3.0
+CONFIRMATION_RETRY_SECONDS = 3.0  # No attempt of an operator's request begins after this time.
+RETRY_INTERVAL_SECONDS = 0.5
+
+
+class SyncOutcome(NamedTuple):
+    is_complete: bool
+    states: dict[str, VoterState]  # Of the hubs that answered both rounds, including this one.
+
+
+def _omit_adds(heads: Heads) -> Heads:
+    return {stream: head for stream, head in heads.items() if get_kind(stream) != Kind.ADD}
+
+
+class QuorumSync:
+    def __init__(self, name: str, catalog: Catalog, links: HubLinks, disk: DiskIdentity) -> None:
+        self._name = name
+        self._catalog = catalog
+        self._links = links
+        self._disk = disk
+        self._read_generation: int | None = None
+
+    @property
+    def has_complete_read(self) -> bool:
+        """Q3: whether this process holds every record that was confirmed before its start or its latest recovery."""
+        return self._read_generation == self._disk.generation
+
+    def _get_state(self) -> VoterState:
+        if self.has_complete_read:
+            return "started"
+        return "recovering" if self._disk.is_recovering else "starting"
+
+    async def complete_start(self) -> None:
+        """Wait until this hub needs a complete read, and attempt one."""
+        links = self._links
+        await links.changed.wait_until(lambda: not self.has_complete_read and links.list_reachable())
+        generation = self._disk.generation
+        if (await self.run_rounds("read")).is_complete:
+            self._read_generation = generation
+            links.changed.notify()
+        else:
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+
+    async def run_rounds(self, purpose: Purpose) -> SyncOutcome:
+        """A read merges all that the hubs hold. Otherwise, they exchange the prunes and settings that are in effect."""
+        catalog, own_state = self._catalog, self._get_state()
+        initial_set = find_installed_set(catalog.settings)
+        batch_heads = {} if purpose == "read" else _omit_adds(catalog.vector.heads)
+        first = await self._collect_answers(JoinQuorum(batch_heads), {link.name for link in self._links})
+        second = await self._collect_answers(JoinQuorum({}), set(first))
+        answers = {name: item for name, item in second.items() if item.incarnation == first[name].incarnation}
+        states = {name: answer.state for name, answer in answers.items()} | {self._name: own_state}
+        vectors = [item.heads if purpose == "read" else _omit_adds(item.heads) for item in answers.values()]
+        has_merged = await catalog.changed.wait_until(
+            lambda: all(covers(catalog.vector.heads, heads) for heads in vectors), MERGE_TIMEOUT_SECONDS
+        )
+        knows_voters = has_merged and not catalog.has_damaged_settings
+        return SyncOutcome(knows_voters and is_sync_complete(catalog.settings, initial_set, states, purpose), states)
+
+    async def _collect_answers(self, request: JoinQuorum, names: set[str]) -> dict[str, QuorumAnswer]:
+        links = self._links.list_reachable()  # A hub that is not in `names` may still forward to one that is.
+        return {name: item for name, item in (await collect_answers(links, request, names)).items() if name in names}
+
+    async def handle_join(self, _principal: Principal, request: JoinQuorum) -> QuorumAnswer:
+        catalog = self._catalog
+        if not await catalog.changed.wait_until(
+            lambda: covers(catalog.vector.heads, request.heads), STORE_TIMEOUT_SECONDS
+        ):
+            raise UnavailableError(f"Hub {self._name} has yet to store the records of the quorum sync.")
+        answer = QuorumAnswer(self._disk.get_version().incarnation, self._get_state(), dict(catalog.vector.heads))
+        return await relay_request(self._links, request, answer)
+
+    async def handle_confirm(self, _principal: Principal, _request: ConfirmChanges) -> list[str]:
+        deadline = get_time() + CONFIRMATION_RETRY_SECONDS
+        while not (outcome := await self.run_rounds("confirm")).is_complete:
+            if get_time() >= deadline:
+                absent_names = [link.name for link in self._links if link.name not in outcome.states]
+                starting_names = [name for name, state in outcome.states.items() if state != "started"]
+                return sorted(absent_names or starting_names or [self._name])
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        return []

@@ -1,0 +1,28 @@
+"""What the commands do while some hubs are down."""
+
+from tests.harness import wait_until
+from tests.harness.access import is_token_accepted, read_token
+from tests.harness.segments import publish_saved
+
+
+def test_rebuilt_hub_lists_with_a_majority_and_changes_without_one_are_not_confirmed(start_network):
+    network = start_network(4, 1)
+    first_id, second_id, kept_id = publish_saved(network.open_agent("writer"), 3)
+    network.wait_until_listed([first_id, second_id, kept_id])
+    network.hubs[3].kill()
+    options = "--hub", "hub-1", "--reason", "test"
+    network.run_admin_cli("prune", first_id, "--yes", *options)
+
+    network.hubs[2].wipe_data()
+    network.hubs[2].start("--rebuild")
+    wait_until(lambda: network.hubs[2].get_status().may_list)
+    lines = network.run_admin_cli("list", "--hub", "hub-3").stdout.splitlines()
+    assert sorted(line.split()[0] for line in lines) == sorted([second_id, kept_id])
+
+    network.hubs[2].kill()
+    for command in ("prune", second_id, "--yes"), ("site", "suspend", "site-1"):
+        result = network.run_admin_cli(*command, *options, expected_exit_code=1)
+        assert "in effect, not confirmed" in result.stderr
+        assert "hub-3, hub-4" in result.stderr
+    assert network.hubs[1].list_segment_ids() == [kept_id]
+    assert not is_token_accepted(network.hubs[1], read_token(network.sites[0]))

@@ -1,0 +1,93 @@
+"""The state of the sampled model's nodes and agents."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from tests.quorum_model.rules import STARTING
+
+
+class ViolationError(Exception):
+    pass
+
+
+class AbortedError(Exception):
+    """A request was refused or timed out. Hubs may still store its records."""
+
+
+def select_records(records, *prefix):
+    return frozenset(record for record in records if record[: len(prefix)] == prefix)
+
+
+def select_values(records, kind):
+    return {record[1] for record in records if record[0] == kind}
+
+
+def list_segments(records):
+    return select_values(records, "add") - select_values(records, "prune")
+
+
+class Report(NamedTuple):
+    """Q4: a site's agent state. `version` and `ticket` are (epoch, counter, process); the process only breaks ties."""
+
+    version: tuple = (0, 0, 0)
+    ticket: tuple = (0, 0, 0)
+    cursor: frozenset = frozenset()
+    rejected: frozenset = frozenset()
+    discarded: frozenset = frozenset()
+    operation_ids: frozenset = frozenset()  # The operations that this state includes. Only the checker reads them.
+
+
+def select_latest(*reports):
+    return max(reports, key=lambda report: report.version)
+
+
+@dataclass(eq=False)
+class Node:
+    name: str
+    disk: dict = field(default_factory=dict)  # The values are immutable, so a shallow copy is a snapshot.
+    snapshots: list = field(default_factory=list)
+    process: int | None = None  # None while the node is down.
+    state: str = STARTING
+    side: int = 0
+    synced_hubs: set = field(default_factory=set)  # Those that this process has caught up with.
+    # Only the checker reads these.
+    has_loss: bool = False
+    applied_prunes: set = field(default_factory=set)
+    required_prunes: set = field(default_factory=set)  # Those that were confirmed before this process started.
+
+
+@dataclass(eq=False)
+class Site(Node):
+    host: int = 0
+    memory_seals: dict = field(default_factory=dict)  # By host. A rollback of the disk does not change them.
+    learners: list = field(default_factory=list)
+    checkpoints: list = field(default_factory=list)
+    variant_state: object = None  # What a rejected alternative remembers from the start.
+    # Only the checker reads these. Operation IDs rise in real time.
+    operation_ids: set = field(default_factory=set)
+    confirmed_ids: set = field(default_factory=set)
+    lost_ids: set = field(default_factory=set)  # Unconfirmed operations that a disk loss has removed.
+    open_ids: list = field(default_factory=list)  # Opens, loads and removals.
+    reset_id: int | None = None  # The latest operation that removed segments from `committed_model`.
+    committed_model: frozenset = frozenset()
+    rejection_ids: dict = field(default_factory=dict)
+    discard_ids: dict = field(default_factory=dict)
+    received: set = field(default_factory=set)
+    listed: set = field(default_factory=set)
+    used_epochs: set = field(default_factory=set)
+    confirmed_version: tuple = (0, 0, 0)
+    exempt_prefixes: tuple = ()  # The violations that a window of small networks permits from now on.
+
+
+@dataclass(eq=False)
+class Learner:
+    """One process of the agent. `learned` is its model, which only the checker reads."""
+
+    open_id: int
+    ticket: tuple
+    site_process: int
+    cursor: frozenset  # The dots that it has learned.
+    learned: frozenset
+    committed: tuple  # `cursor` and `learned` at its last commit, open or load.
+    delivered: frozenset = frozenset()  # The site's copy of `cursor` for this session.
+    batch_id: int | None = None
