@@ -8,6 +8,7 @@ mistaken for a collected one.
 import zlib
 from collections.abc import Collection, Iterable, Mapping
 
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.database import Reader, Transaction, encode_list
 
 SEQUENCE_BITS = 32
@@ -63,6 +64,17 @@ def read_bodies(reader: Reader, positions: Collection[int]) -> Bodies:
         bits = dict(reader.query("SELECT block, bits FROM gaps JOIN json_each(?) ON block = value", blocks))
         bodies.update((position, None) for position in absent if bits.get(position >> 5, 0) >> (position & 31) & 1)
     return bodies
+
+
+def read_gaps(reader: Reader, positions: range) -> BitMap64:
+    """Return the collected adds among `positions`, whose bounds are multiples of 32."""
+    gaps, sql = BitMap64(), "SELECT block << 5, bits FROM gaps WHERE block >= ? AND block < ?"
+    for start, bits in reader.query(sql, positions.start >> 5, positions.stop >> 5):
+        if bits == 0xFFFFFFFF:
+            gaps.add_range(start, start + 32)
+        else:
+            gaps.update([start + index for index in range(32) if bits >> index & 1])
+    return gaps
 
 
 def write_bodies(transaction: Transaction, bodies: Mapping[int, bytes]) -> None:

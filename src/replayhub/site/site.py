@@ -96,7 +96,7 @@ class Site(Node):
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
-        self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments)
+        self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments, index)
         self._backlogs = Backlogs(
             environment, self.catalog, index, self.cursors, self.sessions, needs, self.deliverer.end_pull
         )
@@ -193,6 +193,7 @@ class Site(Node):
                 monitor.REPORT_INTERVAL_SECONDS,
             ),
             self.egress.release_held_entries(),
+            repeat_forever(self.group_index.index_ahead),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
             *(repeat_forever(self.uploader.retry_next) for _ in range(RETRY_CONCURRENCY)),

@@ -10,7 +10,8 @@ from random import Random
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add
 from replayhub.catalog.view import CatalogView
-from replayhub.site.catalog.group_index import PAGE_POSITION_COUNT, Group, GroupIndex, iterate_newest
+from replayhub.site.catalog.group_blocks import Group
+from replayhub.site.catalog.group_index import PAGE_POSITION_COUNT, GroupIndex, iterate_newest
 from replayhub.transport.messages.agent import Sample
 
 

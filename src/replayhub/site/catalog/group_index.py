@@ -6,22 +6,20 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import NamedTuple
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.rows import create_position, split_position
+from replayhub.catalog.dot_sets import PullFilter
+from replayhub.catalog.rows import create_position, read_gaps, split_position
 from replayhub.catalog.view import CatalogView
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
+from replayhub.site.catalog.group_blocks import BLOCK_BITS, Block, Group, GroupBlocks, get_block_span
 
 PAGE_POSITION_COUNT = 1024
 MAX_INDEXING_SECONDS = 5.0  # For one request. Its retry continues the work.
-
-
-class Group(NamedTuple):
-    task: str
-    site: str
+MAX_UNSTORED_PAGE_COUNT = 256
+STORE_INTERVAL_SECONDS = 1.0
 
 
 class GroupIndex:
@@ -33,6 +31,10 @@ class GroupIndex:
         self._duplicates = BitMap64()  # The further adds of segments that have several.
         self._indexed = BitMap64()
         self._stale = BitMap64()  # Indexed positions that were collected or restored afterwards.
+        self._rewritten = BitMap64()  # The same, for blocks that are not loaded yet.
+        self._blocks = GroupBlocks(catalog.database)
+        self._unloaded_numbers = self._blocks.list_numbers()
+        self._unstored_numbers: set[int] = set()
         catalog.rewrite_listeners.append(self._mark_stale)
 
     async def list_segments(self) -> dict[Group, BitMap64]:
@@ -50,8 +52,54 @@ class GroupIndex:
         # P5: no await follows the last update, so the result holds exactly the segments that are live now.
         return {group: rest for group, positions in sorted(self._positions.items()) if (rest := positions - excluded)}
 
+    def select_unmatched(self, positions: BitMap64, pull_filter: PullFilter) -> BitMap64:
+        """Return those `positions` that are known to have no live add which `pull_filter` matches."""
+        matching = (members for group, members in self._positions.items() if pull_filter.matches_group(*group))
+        return (positions & self._indexed).difference(self._stale, *matching)
+
+    async def index_ahead(self) -> None:
+        """Load, extend and store the index before a request needs it, in at most half of the event loop's time."""
+        catalog = self._catalog
+        await catalog.changed.wait_until(
+            lambda: (
+                self._stale
+                or self._unstored_numbers
+                or len(catalog.add_positions) - len(self._indexed) >= PAGE_POSITION_COUNT
+            )
+        )
+        for _ in range(MAX_UNSTORED_PAGE_COUNT):
+            start_time = get_time()
+            if not self._index_next_page(catalog.add_positions):
+                break
+            await asyncio.sleep(get_time() - start_time)
+        while self._unstored_numbers:
+            self._drop_stale()
+            span = BitMap64(get_block_span(number := self._unstored_numbers.pop()))
+            groups = {group: part for group, positions in self._positions.items() if (part := positions & span)}
+            await self._blocks.write_block(number, Block(groups, self._duplicates & span))
+        if len(catalog.add_positions) - len(self._indexed) < PAGE_POSITION_COUNT:
+            await asyncio.sleep(STORE_INTERVAL_SECONDS)
+
+    def load_next_block(self) -> bool:
+        """Load one stored block. Return False if none was left."""
+        if not self._unloaded_numbers:
+            return False
+        number = self._unloaded_numbers[-1]
+        block, gaps = self._blocks.read_block(number), read_gaps(self._catalog.database, get_block_span(number))
+        excluded = gaps | self._rewritten
+        for group, positions in block.groups.items():
+            if live := positions - excluded:
+                self._positions[group] |= live
+        self._duplicates |= block.duplicates - excluded
+        self._indexed |= (gaps.union(*block.groups.values()) - self._rewritten) & self._catalog.add_positions
+        self._indexed.run_optimize()
+        self._unloaded_numbers.pop()
+        return True
+
     def _mark_stale(self, positions: list[int]) -> None:
         self._stale |= self._indexed & BitMap64(positions)
+        if self._unloaded_numbers:
+            self._rewritten.update(positions)
 
     def _drop_stale(self) -> None:
         if self._stale:
@@ -66,6 +114,8 @@ class GroupIndex:
     def _index_next_page(self, positions: BitMap64) -> bool:
         """Index a bounded number of `positions`, and return whether more remain."""
         self._drop_stale()
+        if self.load_next_block():
+            return True
         unindexed = positions - self._indexed
         if page := list(itertools.islice(unindexed, PAGE_POSITION_COUNT)):
             span = range(page[0], page[-1] + 1)
@@ -73,6 +123,7 @@ class GroupIndex:
             self._duplicates.update(adds.keys() - self._catalog.select_listed_adds(adds, span).keys())
             for position, add in adds.items():
                 self._positions[Group(add.task, add.site)].add(position)
+            self._unstored_numbers.update(position >> BLOCK_BITS for position in adds)
             self._indexed.update(page)
             self._indexed.run_optimize()
         return len(unindexed) > len(page)

@@ -22,6 +22,7 @@ class LostSegments:
     def __init__(self, node: Node) -> None:
         self.changed = Signal()
         self.removal_count = 0  # It rises whenever an ID may have ceased to be lost.
+        self.revision = 0  # It rises whenever the lost IDs may have changed.
         self._links = node.links
         self._database = node.database
         self._cache = node.cache
@@ -39,6 +40,9 @@ class LostSegments:
     def may_lack_replicas(self, segment_id: str) -> bool:
         """Like `is_unavailable`, but a reported loss also counts while its hub is unreachable."""
         return self.is_unavailable(segment_id) or any(segment_id in ids for ids in self._outage_lost_ids.values())
+
+    def list_lost(self) -> list[str]:
+        return [key for segments in self._lists.values() for key, is_lost in segments.items() if is_lost]
 
     def list_unavailable(self) -> list[str]:
         """Return the unavailable IDs, once for each hub that reports them."""
@@ -58,6 +62,7 @@ class LostSegments:
             self._lists.pop(link, None)
             self._outage_lost_ids.pop(link, None)
             self.removal_count += 1
+            self.revision += 1
 
     def _read_stored_ids(self, link: HubLink) -> set[str]:
         return set(self._database.get_value(f"lost_ids/{link.name}", list[str]) or ())
@@ -94,14 +99,17 @@ class LostSegments:
         while page := await self._fetch_page(link, after_id):
             segments |= page
             after_id = max(page)
-            self._lists.setdefault(link, {}).update(page)
+            self.revision += not page.items() <= self._lists.setdefault(link, {}).items()
+            self._lists[link].update(page)
             self.changed.notify()
         self._lists[link] = segments
         if self._find_source(link):
             self._outage_lost_ids.pop(link, None)
         elif lost_ids:
             self._outage_lost_ids.setdefault(link, set()).update(lost_ids)
-        self.removal_count += not all(map(segments.get, lost_ids))
+        if not all(map(segments.get, lost_ids)):
+            self.removal_count += 1
+            self.revision += 1
 
     async def _fetch_page(self, link: HubLink, after_id: str | None) -> dict[str, bool]:
         """Retry until a hub answers. The page is empty if no hub announces the list any more.

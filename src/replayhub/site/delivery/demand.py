@@ -78,18 +78,22 @@ class AgentDemand:
                     for name, pulls in self._get_active_pulls().items()
                     # An agent need not report its reads, but it commits only what it has read.
                     if (segment_id in pulls.unread_ids and not self._cursors[name].committed.contains_segment(adds))
-                    or (
-                        not pulls.is_skipping
-                        and any(item.matches(add) for item in pulls.list_filters() for add in adds.values())
-                        and self.select_needed(self._cursors[name], adds_by_id, include_own=pulls.include_own)
-                    )
+                    or (not pulls.is_skipping and self._may_take(name, adds_by_id))
                 }
         return set()
 
-    def is_prefetch_wasted(self) -> bool:
-        """Return whether agents take only some of the newest segments, and can wait for their downloads."""
-        skipping = [pulls for pulls in self._get_active_pulls().values() if pulls.is_skipping]
-        return bool(skipping) and not any(pulls.is_timed for pulls in skipping)
+    def is_prefetch_wasted(self, segment_id: str) -> bool:
+        """Return whether agents take only some of the newest segments, and no timed pull may take this one."""
+        if not (skipping := {name: pulls for name, pulls in self._get_active_pulls().items() if pulls.is_skipping}):
+            return False
+        adds_by_id = self._catalog.look_up([segment_id], skip_damaged_adds=True).adds
+        return not any(pulls.is_timed and self._may_take(name, adds_by_id) for name, pulls in skipping.items())
+
+    def _may_take(self, agent_name: str, adds_by_id: Mapping[str, Mapping[int, Add]]) -> bool:
+        pulls, adds = self._pulls[agent_name], [add for adds in adds_by_id.values() for add in adds.values()]
+        return any(item.matches(add) for item in pulls.list_filters() for add in adds) and bool(
+            self.select_needed(self._cursors[agent_name], adds_by_id, include_own=pulls.include_own)
+        )
 
     def is_requested(self, add: Add) -> bool:
         """Return whether the filter of a recent pull matches `add`."""

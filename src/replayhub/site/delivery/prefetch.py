@@ -153,6 +153,6 @@ class Prefetcher:
         if self.is_lost(add.id):
             return False
         agent_names = self._needs.find_needing_agents(add.id)
-        if not agent_names and self._needs.is_prefetch_wasted():
+        if not agent_names and self._needs.is_prefetch_wasted(add.id):
             return False
         return self._node.cache.has_space_for(add.size, agent_names)

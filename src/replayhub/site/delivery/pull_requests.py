@@ -14,8 +14,10 @@ from replayhub.errors import ConflictError
 from replayhub.node.base import Node
 from replayhub.site.agents.cursors import Cursor, CursorStore, Session
 from replayhub.site.agents.sessions import SKIPPED_KEY, Sessions
+from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.delivery.demand import AgentDemand
+from replayhub.site.delivery.lost_positions import LostPositions
 from replayhub.site.delivery.prefetch import RETRY_SECONDS, Prefetcher
 from replayhub.site.delivery.pull_scan import Candidate, PullScan
 from replayhub.site.recovery.procedure import is_registered
@@ -44,6 +46,7 @@ class Deliverer:
         prefetcher: Prefetcher,
         needs: AgentDemand,
         lost_ids: LostSegments,
+        index: GroupIndex,
     ) -> None:
         self._node = node
         self._cursors = cursors
@@ -51,11 +54,15 @@ class Deliverer:
         self._prefetcher = prefetcher
         self._needs = needs
         prefetcher.is_lost = lambda segment_id: segment_id in lost_ids
-        self._create_scan = functools.partial(PullScan, node.catalog, node.cache, prefetcher, needs, lost_ids)
+        self._lost_positions = LostPositions(node.name, node.catalog, node.cache, lost_ids)
+        self._create_scan = functools.partial(
+            PullScan, node.catalog, node.cache, prefetcher, needs, lost_ids, self._lost_positions, index
+        )
         self._scans: dict[str, tuple[Pull, PullScan]] = {}  # The first request and state of each agent's latest pull.
         self._failure_counts: dict[str, int] = {}  # `failed_transfer_count` at each agent's latest new pull or batch.
 
     async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
+        await self._lost_positions.update_positions()
         batch = await self._wait_for_batch(request)
         batch.disk = self._node.disk.get_version()
         return batch

@@ -12,10 +12,11 @@ from replayhub.catalog.records import Add
 from replayhub.catalog.view import CatalogView
 from replayhub.concurrency import get_time
 from replayhub.site.agents.cursors import Cursor
-from replayhub.site.catalog.group_index import iterate_newest, split_by_stream
+from replayhub.site.catalog.group_index import GroupIndex, iterate_newest, split_by_stream
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.fair_queue import RoundRobin
+from replayhub.site.delivery.lost_positions import LostPositions
 from replayhub.site.delivery.prefetch import Prefetcher
 from replayhub.site.delivery.prefetch_queue import Job
 from replayhub.store.cache import SegmentCache
@@ -52,6 +53,8 @@ class PullScan:
         prefetcher: Prefetcher,
         needs: AgentDemand,
         lost_ids: LostSegments,
+        lost_positions: LostPositions,
+        index: GroupIndex,
         cursor: Cursor,
         pull_filter: PullFilter,
         order: PullOrder = "oldest",
@@ -80,7 +83,12 @@ class PullScan:
         self._unexamined = self._listed - cursor.delivered.get_covered(pull_filter)
         if previous and previous._lost_conditions == self._lost_conditions:
             self.lost = (previous.lost & self._unexamined) - prefetcher.fetched_positions
-            self._unexamined -= self.lost
+        self.lost |= (
+            lost_positions.select_unlearned(cursor, pull_filter) & self._unexamined
+        ) - prefetcher.fetched_positions
+        self._unexamined -= self.lost
+        self._index = index
+        self._needs_index = pull_filter != PullFilter() and len(self._unexamined) > WINDOW_SIZE
         self._fetched: BitMap64 = prefetcher.fetched_positions.copy()
         self._fetched_earlier = previous._fetched if previous else self._fetched  # Before the previous pull began.
         self._window: dict[str, Candidate] = {}  # In delivery order.
@@ -120,6 +128,12 @@ class PullScan:
 
     def examine_next(self, cursor: Cursor) -> bool:
         """Move a bounded number of positions into the window. Return False if there was nothing to do."""
+        if self._needs_index:
+            if not self._index.load_next_block():
+                self._needs_index = False
+                self.skipped |= self._index.select_unmatched(self._unexamined, self.filter)
+                self._unexamined -= self.skipped
+            return True
         fetched = BitMap64() if self._is_newest_first else self._unexamined & self._prefetcher.fetched_positions
         failed = self._unexamined & self._prefetcher.failed_positions
         positions = _take_oldest(fetched)
