@@ -1,0 +1,53 @@
+# Rounds of bounded length, on fresh data
+
+## Problem
+
+A learner that was a quarter slower than the feed went from rounds of 2.3 s to 29 s in 8 rounds. With `limit=8`, its data was 57 s
+old after 75 s. [Performance](../docs/performance.md#slow-learners) has the present figures and their method.
+
+## Batches
+
+A pull hands over up to 512 segments at once, and the process keeps what it does not yield. With a time limit, the next round would
+begin with those stale segments, and their tasks and sites would have lost their turn. Three changes prevent that:
+
+- A pull with `max_seconds` or `order="newest"` starts with one segment, and then requests 0.1 s of the learner's measured rate.
+- It names how many more it expects to take, so the site still downloads ahead.
+- A newest-first pull returns what its predecessor left. `handed` never shrinks (R14), so the site would mark those as redelivered;
+  the process knows that it never yielded them, and clears the mark.
+
+Keeping the leftovers in the process and yielding them last was rejected: they accumulate, and a commit can name only 4,096.
+
+## Newest first is not enough
+
+The guess was that `order="newest"` alone bounds the age. In 50 rounds at half the feed's speed, the four busy groups stayed below
+1.5 rounds. But a group whose rate equals its share of the round is a stack at full load, which sometimes drains to its bottom:
+two such groups had medians below 1 round, and maxima of 2.7 and 12.6. `skip_backlog(keep_newest=1)` after each pull bounds them all.
+
+## Slow links
+
+At 12 Mbit/s, a quarter of the feed, a newer segment of the same group arrives before each download ends. Strict order would wait
+for that one, and never yield. So in a timed pull, a segment whose download has just ended may overtake. The site prefetched nothing
+for an agent that leaves segments behind; for a timed pull it now does, because waiting costs that agent data.
+
+| Policy at 12 Mbit/s, which carries 3.75 segments a second | Learned each second | Oldest data, in rounds |
+|---|---|---|
+| Newest first | 3.7 | 2.6 |
+| With `skip_backlog(keep_newest=1)`, while the site also prefetched skipped segments | 0.9 | 1.3 |
+| With it, and without that prefetch | 1.5 | 1.4 |
+
+These are single runs of 15 to 25 rounds. A download takes about one round there, so the skip discards many that are in progress.
+
+## Prefetch order
+
+Prefetch alternated among tasks and sites, so in a burst the busiest group waited longest, although a round needs every older
+segment. It now takes the oldest, and alternates only once that has waited 2 minutes. A rate estimate was the alternative; the wait
+needs no estimate, and ends by itself when the backlog does. The gain at full load was not measured.
+
+## The index by task and site
+
+At 2 million segments, a first filtered pull took 11 s and `start=100` 6.5 s, because both read every add. The readers' index had
+the answer, but was built on first use, in 6.7 s. The site now builds it in the background and stores it in blocks. A block need
+not change with the catalog: it may lack adds, and a start subtracts the gaps. With only that, a pull just after a restart still took
+6.8 s, because it began before the blocks were loaded; now it loads them, in 0.4 s.
+
+An SQL index on task and site was not tried: it would add a random write to each merged record, which is already the cost of a join.
