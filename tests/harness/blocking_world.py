@@ -124,6 +124,7 @@ class _AgentChannel:
 
     world: BlockingWorld
     kit: Kit
+    url: str = "https://site-0:1"
 
     def _create_channel(self):
         return self.world.create_channel(self.world.site, self.kit.token)
