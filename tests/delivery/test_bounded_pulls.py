@@ -30,6 +30,21 @@ def test_pull_ends_after_max_seconds_and_the_rest_stays_unseen(world, save_segme
     assert [segment.time for segment in remaining] == sorted((s.time for s in remaining), reverse=order == "newest")
 
 
+@pytest.mark.parametrize("timeout_seconds", [0.5, 2, 3.3, 10])
+@pytest.mark.parametrize("fault", ["partition", "full disk"])
+def test_retries_of_an_unobtainable_segment_do_not_extend_the_timeout(world, save_segment, fault, timeout_seconds):
+    world.site.node.prefetcher._tasks = []
+    save_segment(site="site-1")
+    agent = world.open_agent()
+    if fault == "partition":
+        world.network.refused_pairs.update((world.site.name, hub.name) for hub in world.hubs)
+    else:
+        world.site.node.cache.files.volume.get_free_bytes = lambda: 0
+    start_time, pull = world.loop.time(), agent.pull(max_seconds=100, timeout=timeout_seconds)
+    assert (list(pull), pull.pending_count) == ([], 1)
+    assert timeout_seconds <= world.loop.time() - start_time < timeout_seconds + 1
+
+
 def test_max_seconds_bounds_the_wait_for_an_unobtainable_segment(world, save_segment):
     world.site.node.prefetcher._tasks = []
     save_segment(site="site-1")

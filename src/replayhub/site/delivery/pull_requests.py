@@ -69,7 +69,7 @@ class Deliverer:
 
     async def _wait_for_batch(self, request: Pull) -> PullBatch:
         deadline, min_scan_end_time = get_time() + request.wait_seconds, get_time() + MIN_SCAN_SECONDS
-        initial_progress = self._node.fetcher.get_progress()
+        initial_progress, has_waited = self._node.fetcher.get_progress(), False
         while True:
             start_time = get_time()
             async with self._cursors.locks.hold(request.agent):
@@ -96,7 +96,9 @@ class Deliverer:
                 continue
             is_late = get_time() >= (max(deadline, min_scan_end_time) if has_advanced else deadline)
             if deliveries or scan.is_finished or is_late:
-                has_progress = (is_late and has_advanced) or self._has_progress(request.agent, scan, initial_progress)
+                # A wait is followed by a retry of the failed segments. That is no progress, or no pull would time out.
+                is_searching = is_late and has_advanced and not has_waited
+                has_progress = is_searching or self._has_progress(request.agent, scan, initial_progress)
                 next_batch_number = request.batch_number + bool(deliveries)
                 return PullBatch(deliveries, scan.is_finished, next_batch_number, len(scan.lost), has_progress)
             if has_advanced:
@@ -106,6 +108,7 @@ class Deliverer:
             else:
                 await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, wait_seconds))
                 scan.retry_deferred()
+                has_waited = True
 
     def _has_progress(self, agent_name: str, scan: PullScan, initial_progress: dict[str, int]) -> bool:
         """After a failed transfer, only a delivery counts. Transfers that keep failing would never let a pull end."""
