@@ -20,6 +20,7 @@ def main():
     parser.add_argument("--duration", type=float, default=120, help="Seconds for which new faults start.")
     parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="Repeatable. The default is all.")
     parser.add_argument("--storage-cap", action="store_true", help="Storage caps prune, instead of the operator.")
+    parser.add_argument("--max-segment-bytes", type=int, help="Mix sizes up to this, most of them compressible.")
     parser.add_argument("--output", type=Path, help="A new directory for the history, and the nodes' logs and data.")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stop the nodes too.
@@ -27,7 +28,12 @@ def main():
     directory.mkdir(parents=True, exist_ok=not options.output)
     with contextlib.redirect_stdout(io.StringIO()):  # The harness prints the nodes' logs, which stay in `directory`.
         path = run_fault_test(
-            directory, options.seed, options.duration, options.scenario or SCENARIOS, options.storage_cap
+            directory,
+            options.seed,
+            options.duration,
+            options.scenario or SCENARIOS,
+            options.storage_cap,
+            options.max_segment_bytes,
         )
     exit_code = report_history(path)
     if exit_code or options.output:

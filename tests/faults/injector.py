@@ -52,7 +52,8 @@ class Injector:
 
     def _is_full(self, hub):
         status = hub.get_status()
-        return status.storage_cap and status.storage_cap - status.replica_bytes < 2 * self.workload.segment_bytes
+        segment_bytes = self.workload.max_segment_bytes or self.workload.segment_bytes
+        return status.storage_cap and status.storage_cap - status.replica_bytes < 2 * segment_bytes
 
     def _wait_until_listed(self, node, ids):
         retry_call(lambda: set(ids) <= self.workload.list_segments(node.name) | self.workload.pruned_ids)

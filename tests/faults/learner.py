@@ -4,12 +4,12 @@ import contextlib
 import itertools
 import time
 
-import numpy as np
 from blake3 import blake3
 
 import replayhub
 from replayhub.errors import AgentFencedError, NotFoundError, SegmentPrunedError
 from replayhub.segment.encoding import encode_segment
+from tests.faults.payloads import create_mixed_arrays, create_random_arrays, estimate_stored_size
 
 TASKS = ("liver", "spleen", "ventricle")
 CALL_TIMEOUT_SECONDS = 3
@@ -65,13 +65,17 @@ class Learner:
             self._agent = None  # It may now be fenced itself. Replace it, so that the run continues.
             self.restart_agent()
 
+    def _create_arrays(self, content_seed, size_bytes):
+        if self._workload.max_segment_bytes and not size_bytes:
+            return create_mixed_arrays(content_seed, self._workload.segment_bytes, self._workload.max_segment_bytes)
+        return create_random_arrays(content_seed, size_bytes or self._workload.segment_bytes)
+
     def publish_segment(self, content_seed=None, size_bytes=None):
         """Publish new content, or that of `content_seed`, and return its ID."""
         content_seed = content_seed or self._random.getrandbits(63)
-        payload = np.random.default_rng(content_seed).bytes(size_bytes or self._workload.segment_bytes)
-        arrays, task = {"observation": np.frombuffer(payload, np.uint8).reshape(100, -1)}, TASKS[content_seed % 3]
+        arrays, task = self._create_arrays(content_seed, size_bytes), TASKS[content_seed % 3]
         segment, agent, start_time = encode_segment(arrays, task), self._get_agent(), time.time()
-        self._record_event("publish", ids=[segment.id], task=task, size=segment.size)
+        self._record_event("publish", ids=[segment.id], task=task, size=estimate_stored_size(segment))
         self._workload.content_seeds.append(content_seed)
         self._model.add(segment.id)
         self._receipts.append((agent.publish(arrays, task=task), start_time))

@@ -12,18 +12,23 @@ from tests.harness import Network
 HUB_COUNT = 4
 SITE_COUNT = 2
 SEGMENT_BYTES = 10_000
+MIN_MIXED_SEGMENT_BYTES = 30_000  # Just below the size from which sites compress.
 RETAINED_SEGMENT_COUNT = 100
-STORAGE_CAP_BYTES = 1_500_000
+STORAGE_CAP_SEGMENT_COUNT = 150
 CAP_FILL_SEGMENT_COUNT = 220  # The caps retain about 200, so they prune from the first fault on.
 
 
-def run_fault_test(directory, seed, duration_seconds, scenarios=SCENARIOS, use_storage_cap=False):
+def run_fault_test(
+    directory, seed, duration_seconds, scenarios=SCENARIOS, use_storage_cap=False, max_segment_bytes=None
+):
     """Start scenarios in a seeded order for `duration_seconds`, and return the path of the history."""
     history_path, hub_config = directory / "history.jsonl", {"repair_delay": "2s"}
     recorder = Recorder(history_path)
+    segment_bytes = MIN_MIXED_SEGMENT_BYTES if max_segment_bytes else SEGMENT_BYTES
     if use_storage_cap:
-        hub_config["storage_cap"] = f"{STORAGE_CAP_BYTES} B"
-        recorder.record_event("storage_cap", size=STORAGE_CAP_BYTES, count=HUB_COUNT)
+        cap_bytes = STORAGE_CAP_SEGMENT_COUNT * segment_bytes
+        hub_config["storage_cap"] = f"{cap_bytes} B"
+        recorder.record_event("storage_cap", size=cap_bytes, count=HUB_COUNT)
         scenarios = [name for name in scenarios if name != "hub_replacement"]  # It would change each cap's headroom.
     network = Network(
         directory / "network",
@@ -33,7 +38,7 @@ def run_fault_test(directory, seed, duration_seconds, scenarios=SCENARIOS, use_s
         site_config={"prefetch_tasks": list(TASKS[:-1])},  # The last task is downloaded on demand.
         use_proxy=True,
     )
-    workload = Workload(network.directory, recorder, seed, SEGMENT_BYTES)
+    workload = Workload(network.directory, recorder, seed, segment_bytes, max_segment_bytes)
     with workload.record_failure(), network:
         network.start_nodes()
         injector = Injector(network, workload)

@@ -38,7 +38,9 @@ def retry_call(operation, *arguments, **options):
 class Workload:
     """Needs only the kits in `directory`, so the nodes may run on other machines."""
 
-    def __init__(self, directory, recorder, seed, segment_bytes):
+    def __init__(self, directory, recorder, seed, segment_bytes, max_segment_bytes=None):
+        """With `max_segment_bytes`, the segments have mixed sizes and compressibility. Otherwise they are random."""
+        self.max_segment_bytes = max_segment_bytes
         self.record_event, self.segment_bytes = recorder.record_event, segment_bytes
         self.content_seeds, self.saved_ids, self.pruned_ids = [], [], set()
         self.channels, self.learners = {}, []
