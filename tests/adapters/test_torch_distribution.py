@@ -13,11 +13,11 @@ torch = pytest.importorskip("torch")
 from replayhub.adapters.torch import ReplayDataset  # noqa: E402
 
 
-def create_dataset(network, task):
+def create_dataset(network, task, **options):
     agent = network.open_agent(task)
     segment_ids = [agent.publish({"value": values}, task).segment_id for values in np.split(np.arange(2000), 2)]
     wait_until(lambda: len(list(agent.list_available(task))) == 2)
-    return ReplayDataset(agent.create_reader(), 32, 20, tasks=task, deterministic=True), agent, segment_ids
+    return ReplayDataset(agent.create_reader(), 32, 20, tasks=task, **options), agent, segment_ids
 
 
 def load_epoch(dataset):
@@ -26,7 +26,7 @@ def load_epoch(dataset):
 
 
 def test_ranks_with_one_seed_get_distinct_batches(shared_network, unique_name, monkeypatch):
-    dataset, *_ = create_dataset(shared_network, unique_name)
+    dataset, *_ = create_dataset(shared_network, unique_name, deterministic=True)
     with monkeypatch.context() as patch:
         patch.setattr(torch.distributed, "is_initialized", lambda: True)
         patch.setattr(torch.distributed, "get_rank", lambda: 1)
@@ -37,8 +37,9 @@ def test_ranks_with_one_seed_get_distinct_batches(shared_network, unique_name, m
     assert load_epoch(dataset) == batches
 
 
-def test_no_batch_has_rows_of_a_reported_prune(shared_network, unique_name):
-    dataset, agent, segment_ids = create_dataset(shared_network, unique_name)
+@pytest.mark.parametrize("deterministic", [False, True])
+def test_no_batch_has_rows_of_a_reported_prune(shared_network, unique_name, deterministic):
+    dataset, agent, segment_ids = create_dataset(shared_network, unique_name, deterministic=deterministic)
     next(iterator := iter(dataset))
     shared_network.hubs[0].channel.call(PruneSegments(segment_ids[:1], "recall"))
     wait_until(agent.list_pruned)

@@ -9,6 +9,7 @@ import pytest
 
 from replayhub.errors import UnavailableError
 from replayhub.site.site import Site
+from tests.mutants import create_mutant_environment
 from tests.simulation.oracle import ViolationError
 from tests.simulation.world import run_simulation
 
@@ -47,3 +48,10 @@ def test_a_seed_reproduces_a_run_in_another_process():
     outputs = [run_simulator({**os.environ, "PYTHONHASHSEED": value}, "--count=2").stdout for value in "12"]
     assert '"steps"' in outputs[0]
     assert outputs[0] == outputs[1]
+
+
+@pytest.mark.parametrize(("rule", "expected_violation"), [("R2", "R2: "), ("R4", "P1: ")])
+def test_random_seeds_detect_mutant(rule, expected_violation, tmp_path):
+    result = run_simulator(create_mutant_environment(rule, tmp_path), "--count=5", "--stop-at-failure")
+    assert result.returncode == 1
+    assert expected_violation in result.stdout
