@@ -65,6 +65,7 @@ class Disk:
     cache: Directory = field(default_factory=Directory)
     is_stale: bool = False
     is_full: bool = False
+    is_cache_full: bool = False
     sync_failure_probability: float = 0.0
     written_file_count: int = 0
 
@@ -94,7 +95,7 @@ class SimulatedFile:
         pass
 
     def write(self, offset, data):
-        if self._volume.disk.is_full:
+        if self._volume.is_full:
             raise StorageFullError("The simulated disk is full.")
         previous = self._inode.data
         self._inode.data = b"".join([previous[:offset].ljust(offset, b"\0"), data, previous[offset + len(data) :]])
@@ -120,6 +121,10 @@ class SimulatedVolume:
         self.block_bytes = block_bytes
         self._report_removal = report_removal
 
+    @property
+    def is_full(self):
+        return self.disk.is_full or (self.disk.is_cache_full and self.directory is self.disk.cache)
+
     def create_temporary_file(self):
         return SimulatedFile(self, Inode())
 
@@ -144,7 +149,7 @@ class SimulatedVolume:
         return None
 
     def get_free_bytes(self):
-        return 0 if self.disk.is_full else FREE_BYTES
+        return 0 if self.is_full else FREE_BYTES
 
     def list_ids(self, shard):
         return sorted(name for name in self.directory.names if name[:2] == shard)
@@ -170,7 +175,7 @@ class SimulatedVolume:
         return {name: content for (parent, name), content in self.directory.metadata.items() if parent == directory}
 
     def write_metadata(self, directory, contents):
-        if self.disk.is_full:
+        if self.is_full:
             raise StorageFullError("The simulated disk is full.")
         self.directory.metadata.update({(directory, name): content for name, content in contents.items()})
 

@@ -8,7 +8,7 @@ from tests.simulation.losses import LossLimiter
 from tests.simulation.page_damage import flip_catalog_bit
 
 MAX_CONCURRENT_MEMBERSHIP_CHANGES = 2
-STORAGE_CAP_BYTES = 25_000
+STORAGE_CAP_BYTES = 20_000
 
 current_fault_index = contextvars.ContextVar("current_fault_index", default=None)
 
@@ -128,6 +128,14 @@ class FaultInjector:
         machine.disk.is_full = True
         await self._wait_randomly()
         machine.disk.is_full = False
+
+    async def inject_full_cache(self):
+        """Leave a node able to serve reads, but only by passing the hubs' bytes through."""
+        machine = self._choose_machine()
+        self._world.record_fault("full cache", machine.name)
+        machine.disk.is_cache_full = True
+        await asyncio.sleep(self._generator.uniform(2, 12))
+        machine.disk.is_cache_full = False
 
     async def inject_failing_fsync(self):
         machine = self._choose_machine()

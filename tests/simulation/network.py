@@ -9,6 +9,7 @@ import msgspec
 from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.concurrency import cancel_tasks
 from replayhub.errors import ReplayHubError, UnreachableError
+from replayhub.transport.application import parse_range
 from replayhub.transport.messages.base import ErrorResponse, get_response_type
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
 from tests.simulation.loop import current_process
@@ -104,6 +105,8 @@ class SimulatedChannel:
                 sending.result()
             return await self._wait_for_response(response, TRANSFER_TIMEOUT_SECONDS)
         finally:
+            if response.done() and not response.cancelled():
+                body.close()
             await cancel_tasks([sending])
 
     @contextlib.asynccontextmanager
@@ -111,6 +114,7 @@ class SimulatedChannel:
         async def handle_get(node, principal, send_response):
             as_stored = self._process is not self._world.client_process  # Only nodes ask for stored files.
             async with node.open_segment(principal, segment_id, as_stored=as_stored) as source:
+                parse_range(f"bytes={offset}-" if offset else None, source.size)  # Another hub's file may be longer.
                 self._world.counts["transfer: download resumed"] += offset > 0
                 body = Body(self._world, self._target_name, self._process.name, source.size - offset)
                 send_response((Download(source.size, body.read_chunks(), etag=source.etag), body))

@@ -62,6 +62,20 @@ def test_bodies_share_the_rate_of_their_link():
     run_script(run_scenario, block_bytes=BLOCK_BYTES)
 
 
+def test_closed_connection_stops_using_its_link():
+    async def run_scenario(world):
+        uplink, _ = world.network.get_links("hub-0")
+        uplink.bytes_per_second = BLOCK_BYTES
+        bodies = [start_body(world)[0] for _ in range(10)]  # Some have a window of 100 pieces.
+        await asyncio.sleep(1)
+        for body in bodies:
+            body.close()
+        await asyncio.sleep(20)
+        assert uplink.idle_time < world.loop.time()
+
+    run_script(run_scenario, block_bytes=BLOCK_BYTES)
+
+
 def test_cancelled_sender_resets_the_connection():
     async def run_scenario(world):
         body, sending = start_body(world)

@@ -1,5 +1,6 @@
 """Carries the bodies of uploads and downloads in pieces, over links of limited rate and with backpressure."""
 
+import functools
 import math
 from dataclasses import dataclass
 
@@ -42,9 +43,9 @@ class Body:
         if not network.inject_fault("transfer interrupted", generator):
             self._reset_offset = math.inf
         self._pieces = []  # All that were sent, because the receiver of a duplicated request reads them again.
-        self._arrived_count = self._sent_bytes = self._read_bytes = 0
+        self._transmitted_count = self._arrived_count = self._sent_bytes = self._read_bytes = 0
         self._arrival_time = 0.0
-        self._is_closed = False
+        self._is_transmitting = self._is_closed = False
         self._changed = Signal()
 
     async def send_chunks(self, process, chunks):
@@ -61,27 +62,41 @@ class Body:
                     piece_bytes = round(self._network.piece_bytes * self._generator.uniform(0.5, 1.5))
                     piece, remainder = remainder[:piece_bytes], remainder[piece_bytes:]
                     self._sent_bytes += len(piece)
-                    self._send_piece(piece, len(piece))
+                    self._send_piece(piece)
             terminator = _END
         finally:
-            self._send_piece(terminator, 0)
+            self._send_piece(terminator)
 
     def _can_send(self):
         return self._is_closed or self._sent_bytes - self._read_bytes < self._window_bytes
 
-    def _send_piece(self, piece, byte_count):
+    def _send_piece(self, piece):
         self._pieces.append(piece)
-        now, piece_count = self._world.loop.time(), len(self._pieces)
-        end_time = self._network.reserve_links(*self._pair, byte_count)
-        self._arrival_time = max(self._arrival_time, end_time + self._network.draw_latency(self._generator))
-        self._world.schedule(self._arrival_time - now, lambda: self._deliver_pieces(piece_count, now))
+        if not self._is_transmitting:
+            self._transmit_pieces()
+
+    def _transmit_pieces(self):
+        """Occupy the links with one piece at a time, so that a closed connection leaves no backlog on them."""
+        now = end_time = self._world.loop.time()
+        while end_time == now and self._transmitted_count < len(self._pieces):
+            if self._is_closed:
+                self._pieces[self._transmitted_count :] = [_RESET]
+            piece = self._pieces[self._transmitted_count]
+            self._transmitted_count += 1
+            end_time = self._network.reserve_links(*self._pair, len(piece) if isinstance(piece, bytes) else 0)
+            self._arrival_time = max(self._arrival_time, end_time + self._network.draw_latency(self._generator))
+            deliver = functools.partial(self._deliver_pieces, self._transmitted_count, now)
+            self._world.schedule(self._arrival_time - now, deliver)
+        self._is_transmitting = end_time > now
+        if self._is_transmitting:
+            self._world.schedule(end_time - now, self._transmit_pieces)
 
     def _deliver_pieces(self, piece_count, send_time):
         now = self._world.loop.time()
         if self._pair not in self._network.dropped_pairs:
             self._arrived_count = max(self._arrived_count, piece_count)
             self._changed.notify()
-        elif now < send_time + TRANSFER_TIMEOUT_SECONDS and not self._is_closed:
+        elif now < send_time + TRANSFER_TIMEOUT_SECONDS:
             self._world.schedule(RETRANSMISSION_SECONDS, lambda: self._deliver_pieces(piece_count, send_time))
 
     async def read_chunks(self):
