@@ -239,6 +239,7 @@ def test_receipt_stays_saved_after_the_discard_of_a_repeat_by_another_agent(worl
 def test_saved_repeat_stays_saved_after_a_restore(world):
     arrays = create_arrays()
     world.open_agent("first").publish(arrays, "liver").wait()
+    world.advance_time(1)  # A backup that still had the outbox file would upload it again.
     world.site.take_backup()
     receipt = world.open_agent("second").publish(arrays, "liver")
     world.advance_time(10)
