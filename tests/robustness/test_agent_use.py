@@ -83,7 +83,7 @@ def test_interrupt_at_any_call_in_the_iterator_skips_nothing(network):
         if frame.f_back.f_code.co_filename == pull.__file__ and not is_generator and next(countdown) == 0:
             raise KeyboardInterrupt
 
-    for call_index in reversed(range(30)):
+    for call_index in reversed(range(60)):  # More than the calls of one `next` that requests a batch.
         iterator, countdown, previous_tracer = agent.pull(), itertools.count(call_index, -1), sys.gettrace()
         sys.settrace(interrupt_call)
         try:
@@ -92,7 +92,7 @@ def test_interrupt_at_any_call_in_the_iterator_skips_nothing(network):
             agent.commit()
         finally:
             sys.settrace(previous_tracer)
-    assert 0 < len(segments) < 30
+    assert 0 < len(segments) < 60
     assert get_sorted_ids([*segments, *agent.pull()]) == network.segment_ids
 
 
