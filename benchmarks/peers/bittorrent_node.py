@@ -107,9 +107,6 @@ class SwarmNode:
             peers = self._choose_hubs(entry.end_time) + neighbors
         for peer in peers:
             self._connect_peer(handle, peer)
-        self._complete_events[index].wait()
-        clock.sleep_until(entry.end_time + self._plan.workload.timeout_seconds)
-        self._session.remove_torrent(handle)
 
     def _prepare_seed(self, index: int, torrent: bytes, clock: RunClock) -> None:
         """Connect before the round, because libtorrent takes seconds to connect. Send nothing until the round."""

@@ -89,7 +89,7 @@ def record_host(
 ) -> None:
     """Write the host's records file and its nodes' logs to `output_directory`. A failed run leaves only the logs."""
     create_empty_directory(data_directory)
-    check_disk_space(plan, len(plan.list_nodes(host)), data_directory)
+    check_disk_space(plan, plan.list_nodes(host), data_directory)
     output_directory.mkdir(parents=True, exist_ok=True)
     try:
         write_records(run_host(plan, host, plan_directory, data_directory, start_time), output_directory)
@@ -113,7 +113,7 @@ def run_on_this_machine(workload: Workload, is_loopback: bool, output_directory:
         else:
             hosts = namespaces.list_addresses(workload.hub_count + workload.site_count)
             plan = create_plan(workload, hosts[: workload.hub_count], hosts[workload.hub_count :], DEFAULT_BASE_PORT)
-            check_disk_space(plan, len(hosts), Path(directory))
+            check_disk_space(plan, plan.nodes, Path(directory))
             write_plan(plan, plan_directory)
             namespaces.run_hosts(plan, plan_directory, data_directory, output_directory)
     return [file for path in output_directory.glob(f"{plan.run_id}-*.json.gz") for file in read_records(path)]

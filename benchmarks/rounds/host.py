@@ -13,10 +13,11 @@ from typing import Any, NamedTuple
 
 import click
 
+from benchmarks.rounds.analysis import REPLICA_COUNT
 from benchmarks.rounds.barrier import Barrier
 from benchmarks.rounds.load import AgentLoad, ListingObserver
 from benchmarks.rounds.monitor import Monitor
-from benchmarks.rounds.plan import Plan
+from benchmarks.rounds.plan import Node, Plan
 from benchmarks.rounds.records import RecordsFile, RunClock
 from benchmarks.rounds.shaping import find_interface
 from benchmarks.rounds.system import Nodes, load_system
@@ -92,14 +93,16 @@ def inject_outages(plan: Plan, host: str, nodes: Nodes, clock: RunClock, stop_ev
             action(name)
 
 
-def check_disk_space(plan: Plan, node_count: int, data_directory: Path) -> None:
+def check_disk_space(plan: Plan, nodes: list[Node], data_directory: Path) -> None:
     """A node with too little space evicts segments and downloads them again, which would distort the figures."""
     workload, total_bytes = plan.workload, sum(segment.size for segment in plan.segments)
-    required_bytes = node_count * min(total_bytes, workload.site_cache_bytes or total_bytes)
+    site_bytes = workload.site_cache_bytes or total_bytes
+    hub_bytes = (workload.hub_cache_bytes or total_bytes) + REPLICA_COUNT * total_bytes / len(plan.hubs)
+    required_bytes = sum(min(total_bytes, site_bytes if node.home_hub else hub_bytes) for node in nodes)
     if (free_bytes := shutil.disk_usage(data_directory).free) < required_bytes:
         raise click.ClickException(
             f"The run may store {required_bytes / 1e9:.1f} GB in {data_directory}, which has {free_bytes / 1e9:.1f} GB "
-            "free. Use another directory, a smaller --scale or --site-cache."
+            "free. Use another directory, a smaller --scale, or --site-cache and --hub-cache."
         )
 
 

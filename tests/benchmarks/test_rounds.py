@@ -10,6 +10,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import click
 import numpy as np
 import pytest
 import pyzstd
@@ -17,6 +18,7 @@ import pyzstd
 from benchmarks.rounds.analysis import Run
 from benchmarks.rounds.barrier import Barrier
 from benchmarks.rounds.cli import write_plan
+from benchmarks.rounds.host import check_disk_space
 from benchmarks.rounds.load import AgentLoad
 from benchmarks.rounds.payloads import compute_digest, create_columns, get_segment_index, write_volume
 from benchmarks.rounds.profiles import PROFILES, create_workload
@@ -139,6 +141,13 @@ def test_prepare_writes_the_conditions_of_each_host(tmp_path):
     assert [topology["hosts"][host]["region"][-1] for host in ("h1", "h3", "s1", "s2", "s4")] == list("13113")
     assert topology["hosts"]["s1"]["ingress_mbit_s"] in {500, 1000, 2500}
     assert "region-1 (3 hosts): h1 s1 s2\n" in output
+
+
+def test_host_refuses_a_disk_that_cannot_hold_the_segments_unless_the_cache_is_smaller(tmp_path):
+    plan = draw_plan(segment_sizes=(10**15,), site_cache_bytes=1000)
+    check_disk_space(plan, plan.sites, tmp_path)
+    with pytest.raises(click.ClickException, match="The run may store"):
+        check_disk_space(plan, plan.hubs[:1], tmp_path)
 
 
 def test_plan_directory_has_no_data_directories(tmp_path):
