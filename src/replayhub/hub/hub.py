@@ -292,6 +292,7 @@ class Hub(Node):
             is_joining=self.readiness.is_joining(),
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),
+            unreachable_hubs=self.links.list_unreachable_names(),
             is_drained=self.membership.is_drained(),
             time=self.environment.get_wall_time(),
             peer_unavailable_counts=self.unavailable_lists.get_peer_counts(),

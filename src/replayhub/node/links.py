@@ -128,6 +128,9 @@ class HubLinks:
     def list_reachable(self) -> list[HubLink]:
         return [link for link in self if link.is_up]
 
+    def list_unreachable_names(self) -> list[str]:
+        return sorted(link.name for link in self if not link.is_up)
+
     def _get_links(self) -> dict[str, HubLink]:
         settings = self._catalog.settings
         if self._settings_change_count != settings.change_count:

@@ -18,7 +18,7 @@ from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.placement import COPY_COUNT, get_cap_bytes
 from replayhub.store.small_segments import MAX_SMALL_SEGMENT_BYTES
-from replayhub.transport.messages.replication import AcquireReplicas, ReportSettled
+from replayhub.transport.messages.replication import AcquireReplicas, ReportSettled, SurveyReplicas
 
 MIN_DEFERRABLE_BYTES = MAX_SMALL_SEGMENT_BYTES + 1  # Smaller replicas move at once, in batches.
 TOPOLOGY_INTERVAL_SECONDS = 0.5
@@ -57,10 +57,41 @@ class Repairer:
             else:
                 await self._replicas.verify_replica(replica.id)
         if replicas:
-            survey = await self._surveyor.survey_hubs([replica.id for replica in replicas])
-            await self._execute_plans(replicas, survey)
+            if doubtful := await self._check_at_homes(replicas):
+                await self._execute_plans(doubtful, await self._surveyor.survey_hubs([item.id for item in doubtful]))
             if len(due) < SURVEY_BATCH_SIZE and self._has_space_for_batch(replicas):
                 await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+
+    async def _check_at_homes(self, replicas: list[Replica]) -> list[Replica]:
+        """Take the step of those `replicas` that concern only their homes. Return those that need a full survey."""
+        placement, reachable = self._topology.get_placement(), self._node.links.list_reachable()
+        homes = {replica.id: set(placement.select_homes(replica.id)) for replica in replicas}
+        names = set().union(*homes.values())
+        links = [link for link in reachable if link.name in names]
+        # With a cut link among the reachable hubs, a plan depends on every holder. A full hub needs prompt evictions.
+        unreachable_names = self._node.links.list_unreachable_names()
+        is_mesh = all(link.state and link.state.unreachable_hubs == unreachable_names for link in reachable)
+        if 2 * len(links) >= len(reachable) or not is_mesh or not self._has_space_for_batch(replicas):
+            return replicas
+        survey = await self._surveyor.survey_links(links, SurveyReplicas(list(homes)))
+        clear, new, doubtful = [], [], []
+        for replica in replicas:
+            holders = survey.holders[replica.id]
+            usable = (holders | (survey.find_accepting(replica) - survey.congested)) - survey.offloading[replica.id]
+            if len(holders) >= COPY_COUNT and homes[replica.id] <= usable:
+                clear.append(replica)
+            elif (
+                replica.partner == UNCHECKED_PARTNER
+                and not replica.attempt_count
+                and self._node.name in homes[replica.id]
+            ):
+                new.append(replica)  # The hub that received the upload is probably moving it to the other home.
+            else:
+                doubtful.append(replica)
+        if clear:
+            await self._execute_plans(clear, survey)
+        await self._index.record_attempts(settled=[], unsettled=new)
+        return doubtful
 
     def _has_space_for_batch(self, replicas: list[Replica]) -> bool:
         """Near its cap, a hub must evict surplus replicas promptly, or it refuses uploads because of them."""

@@ -45,7 +45,7 @@ class Survey:
         self.states = {name: answer.hub for name, answer in answers.items()}
         silent_names = set(peer_names) - answers.keys()
         # No hub that answered reaches any that did not. Otherwise those are only slow, or cut off from this one.
-        self.are_silent_hubs_down = all(silent_names.issubset(item.unreachable_hubs) for item in answers.values())
+        self.are_silent_hubs_down = all(silent_names.issubset(hub.unreachable_hubs) for hub in self.states.values())
         # A hub that is not ready may have files for which it has no rows yet.
         self.is_complete = not silent_names and all(hub.is_ready for hub in self.states.values())
         self.holders = _group_by_segment(segment_ids, answers.values(), lambda answer: answer.held_ids)
@@ -95,7 +95,7 @@ class Survey:
 
     def are_connected(self, first_name: str, second_name: str) -> bool:
         """Return whether each of two hubs that answered can dial the other."""
-        first, second = self._answers[first_name], self._answers[second_name]
+        first, second = self.states[first_name], self.states[second_name]
         return first_name not in second.unreachable_hubs and second_name not in first.unreachable_hubs
 
 
@@ -118,14 +118,19 @@ class Surveyor:
         if should_open_files:
             await self._replicas.verify_unopenable(self._index.get_replicas(segment_ids))
         request = SurveyReplicas(segment_ids, should_recheck, should_open_files)
-        responses = await _fetch_holdings(self._node.links.list_reachable(), request, SURVEY_TIMEOUT_SECONDS)
+        survey = await self.survey_links(self._node.links.list_reachable(), request)
+        self._is_partition_partial = not survey.are_silent_hubs_down
+        return survey
+
+    async def survey_links(self, links: list[HubLink], request: SurveyReplicas) -> Survey:
+        """The hubs that are not among `links` count as silent."""
+        segment_ids = request.ids
+        responses = await _fetch_holdings(links, request, SURVEY_TIMEOUT_SECONDS)
         for name in filter(self._is_failing_requests, responses):
             responses[name].failed_ids = segment_ids
         responses[self._node.name] = self._describe_holdings(segment_ids)
         members = Placement.from_settings(self._node.catalog.settings)
-        survey = Survey(segment_ids, responses, (link.name for link in self._node.links), members)
-        self._is_partition_partial = not survey.are_silent_hubs_down
-        return survey
+        return Survey(segment_ids, responses, (link.name for link in self._node.links), members)
 
     def get_upload_reserve_bytes(self) -> int:
         return compute_upload_reserve(
@@ -153,7 +158,6 @@ class Surveyor:
             upload_reserve_bytes=self.get_upload_reserve_bytes(),
             is_congested=self.is_congested,
             offloading_ids=[segment_id for segment_id in segment_ids if segment_id in self.offloading_ids],
-            unreachable_hubs=[link.name for link in self._node.links if not link.is_up],
         )
 
     async def request_acquisitions(self, requests: Iterable[tuple[str, AcquireReplicas]]) -> None:

@@ -33,7 +33,6 @@ class Holdings(msgspec.Struct):
     failed_ids: list[str] = []  # Replicas that the hub has repeatedly failed to obtain.
     spare_bytes: int = 2**63 - 1
     upload_reserve_bytes: int = 0  # The part of `spare_bytes` that copies for other homes must leave free.
-    unreachable_hubs: list[str] = []
     is_congested: bool = False  # The hub is near its cap, and takes no segment that has two copies.
     offloading_ids: list[str] = []  # Replicas that should move to another hub, because this one is at its cap.
 

@@ -34,6 +34,7 @@ class HubState(msgspec.Struct, frozen=True):
     peer_unavailable_counts: dict[str, tuple[Count, Count]] = {}  # Both counts of each reachable peer, unless 0.
     is_unconfirmed: bool = True  # R11: a hub that could reveal a rollback of its disk has not answered yet.
     is_salvaging: bool = False  # R12: its damaged catalog may hold records that it has yet to offer.
+    unreachable_hubs: list[str] = []
     is_joining: bool = False  # It was added, and is in the first recovery of its first disk.
 
     @property
