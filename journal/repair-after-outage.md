@@ -42,3 +42,18 @@ segment whose only reachable copy is in a cache is stored in any case. That stay
 
 **Cost.** A side of a split that has no majority cannot prune, so it saves only until its reserve is full: 10% of three hubs
 of 36 TB is 90 hours at half of 33 MB/s (calculated). Hubs that are over 90 or 95% full restore a dead hub's copies only after its removal.
+
+## Measurements
+
+Six hubs shared 3 cores of a saturated machine, with their data on tmpfs. The counts do not depend on that, but the times do.
+
+| Outage | Figure | Before | After |
+|---|---|---|---|
+| A hub with 4,952 replicas of 40 kB is killed for 8 s; `repair_delay` is 3 s; three alternating runs with saves | Copies after its return, including the moves of new saves | 60, 52 and 55% | 0.2, 0.2 and 0.2% |
+| | Copies during the outage: the speed of a real repair | 2,085, 2,408, 2,228 | 1,913, 2,193, 2,257 |
+| Split 5/1, healed once 10% is copied; 12,000 segments of 33 kB; one run | Copies once all links are up; until no surplus remains | 85%; 14.6 s | 0; 2.5 s |
+| Split 3/3, the same | The same | 96%; 77.8 s | 0; 5.4 s |
+| | Until 10% is copied, 5/1 and 3/3 | 7.4 and 14.7 s | 8.0 and 14.0 s |
+
+Between the heal and the last link's return, 12 and 28 further segments were copied. The splits are
+`unshare --map-root-user python -m benchmarks.scale return-after-partition`. Its counterpart `return-after-crash` gave 0 of 3,976.
