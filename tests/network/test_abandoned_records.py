@@ -77,11 +77,10 @@ def test_import_fails_until_abandoned_changes_are_repeated(network, tmp_path):
         "schema policy required": [],
     }
 
-    def run_commands():
-        for command, arguments in commands.items():
-            network.run_admin_cli(*command.split(), *arguments)
+    def run_commands(**options):
+        return [network.run_admin_cli(*text.split(), *arguments, **options) for text, arguments in commands.items()]
 
-    run_commands()
+    assert all("in effect, not confirmed" in result.stderr for result in run_commands(expected_exit_code=1))
     abandon_running_hubs(network)
 
     assert list(import_directory(network, network.hubs[2], expected_exit_code=1)["errors"]) == list(commands)
