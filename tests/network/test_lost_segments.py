@@ -21,6 +21,7 @@ from tests.harness import (
     upload_segment,
     wait_until,
 )
+from tests.harness.stored_files import create_transitions, serialize_arrays
 from tests.network.test_full_disk import rebuild_on_small_disk  # noqa: F401
 
 CHECK_COMMANDS = (["status", "--check"], ["doctor"], ["hub", "wait", "--timeout", "0.1s"])
@@ -166,3 +167,18 @@ def test_repair_skips_a_hub_whose_free_space_is_just_under_the_segment_size(star
     stopped.kill()
 
     wait_until(lambda: set(network.list_holders(segment.id)) == {holder, substitute})
+
+
+def test_decoded_backup_restores_a_lost_compressed_segment(start_network):
+    network = start_network(2, 1, can_pause_checks=True)
+    network.open_agent("producer").publish(arrays := create_transitions(), "liver").wait()
+    segment_id, data = serialize_arrays(arrays)
+    network.sites[0].kill()
+    destroy_replicas(network, network.hubs, segment_id)
+    wait_until(lambda: all(segment_id in hub.get_status().lost_ids for hub in network.hubs))
+
+    (backup_path := network.directory / "backup").write_bytes(data)
+    backup_path.rename(network.hubs[0].get_segment_path(segment_id))
+
+    wait_until(lambda: all(hub.has_intact_segment(segment_id) for hub in network.hubs))
+    wait_until(lambda: [hub.get_status().replica_bytes for hub in network.hubs] == [len(data)] * 2)

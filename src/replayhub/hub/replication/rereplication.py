@@ -116,7 +116,8 @@ class Rereplicator:
             ranking, hubs = placement.rank_hubs(replica.id), survey.get_availability(replica, placement)
             return replica.partner == UNAVAILABLE or is_surplus(own_name, ranking, hubs)
 
-        absent = [replica for replica in doubtful if not self._replicas.has_file(replica)]
+        # The size proves nothing: a file from a backup may be another stored file of the segment than the row's.
+        absent = [replica for replica in doubtful if not self._node.durable_files.volume.get_status(replica.id)]
         futile = {replica.id: replica for replica in absent if is_futile(replica)}
         await self._record_failures(list(futile.values()), survey)
         # P2: each has a holder, which reports the shortfall and repeats its request at a hub that has space.
