@@ -11,11 +11,12 @@ import pytest
 from replayhub import SchemaMismatchError
 from replayhub.catalog.settings import RetentionLimit
 from replayhub.deployment import disk_import
+from replayhub.segment.stored_file import decode_preamble
 from replayhub.site.agents.cursors import _Details
 from replayhub.store.data_directory import initialize_data_directory
 from tests.harness import compute_sorted_hashes, create_arrays, pull_segments, wait_until
 
-FIXTURE_NAMES = ["version-1", "marker-2", "version-3"]
+FIXTURE_NAMES = ["version-1", "marker-2", "version-3", "version-4"]
 
 
 def install_fixture(network, content_directory, network_id):
@@ -99,6 +100,13 @@ def test_stored_data_is_repaired_and_pruned_beside_compressed_data(create_networ
     for node in network.nodes.values():
         assert (node.get_status().segment_bytes, node.get_status().stored_bytes) == (0, 0)
     assert [node.execute_sql("PRAGMA user_version") for node in network.nodes.values()] == [[(4,)]] * 3
+
+
+def test_fixture_of_version_4_has_a_compressed_file_and_a_checkpoint_of_version_2(tmp_path):
+    shutil.unpack_archive(Path(__file__).with_name("version-4.zip"), tmp_path)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    [path] = tmp_path.glob(f"hub-1/segments/??/{expected['ids']['unseen']}")
+    assert (decode_preamble(path.read_bytes()).segment_id, expected["checkpoint"]["version"]) == (path.name, 2)
 
 
 def test_data_that_version_3_added_opens(create_network, tmp_path):

@@ -9,6 +9,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+import numpy as np
+
 from tests.harness import Network, create_arrays, get_sorted_ids, publish_saved, pull_segments, run_cli, wait_until
 
 
@@ -17,6 +19,7 @@ def populate_network(network):
     producer, learner = network.open_agent("producer"), network.open_agent("learner")
     (schema_path := network.directory / "schema.toml").write_text('[columns]\nobservation = { dtype = "uint8" }')
     network.run_admin_cli("schema", "set", "liver", schema_path)
+    network.run_admin_cli("schema", "policy", "optional")
     learned_id, pruned_id, rejected_id = publish_saved(producer, 3)
     pull_segments(learner, 3)
     learner.reject(rejected_id, "unusable")
@@ -27,7 +30,7 @@ def populate_network(network):
     learner.commit()
     publish_saved(producer)
     (uncommitted_id,) = get_sorted_ids(pull_segments(learner, 1))
-    arrays = create_arrays()
+    arrays = {"observation": np.tile(create_arrays()["observation"], 100)}  # Hubs store it compressed.
     for publisher in (producer, network.open_agent("repeater")):
         (receipt := publisher.publish(arrays, "liver")).wait()
     unseen_id = receipt.segment_id
@@ -42,6 +45,7 @@ def populate_network(network):
     network.sites[0].kill()
     network.sites[0].start()  # The next publication precedes the rollback check.
     queued_id = producer.publish(create_arrays(), "liver").segment_id
+    producer.commit()
     network.sites[0].kill()
     ids = {
         "learned": learned_id,

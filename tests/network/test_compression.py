@@ -8,7 +8,7 @@ import zstandard
 
 from replayhub.errors import InvalidSegmentError, SchemaMismatchError
 from replayhub.segment.stored_file import MAGIC, decode_preamble
-from replayhub.transport.messages.admin import ScrubReplicas
+from replayhub.transport.messages.admin import RemoveHub, ScrubReplicas
 from replayhub.transport.messages.base import Upload
 from tests.harness import compute_sorted_hashes, create_arrays, pull_segments, wait_until
 from tests.harness.access import create_channel
@@ -16,6 +16,7 @@ from tests.harness.https import send_request, start_request
 from tests.harness.node import flip_bit
 from tests.harness.stored_files import build_stored_file, create_transitions, serialize_arrays
 from tests.network.test_full_disk import fill_disk, rebuild_on_small_disk  # noqa: F401
+from tests.network.test_removal_safety import import_directory, wait_for_links
 
 
 def save_transitions(network, size_bytes=400_000, agent_name="producer", **options):
@@ -206,8 +207,7 @@ def test_caps_count_stored_bytes(start_network):
     network.wait_until_listed(segment_ids)
     assert network.hubs[0].get_status().segment_bytes > 16_000_000
 
-    save_transitions(network, 2_000_000)
-    for _ in range(8):
+    for _ in range(9):
         save_transitions(network, 2_000_000)
     limit_bytes = network.hubs[0].get_status().retention.limit_bytes
     wait_until(lambda: network.hubs[0].get_status().stored_bytes <= 1.025 * limit_bytes)
@@ -224,6 +224,23 @@ def test_site_with_a_full_disk_decodes_without_a_file(start_network, rebuild_on_
 
     assert not site.find_segment_files(segment_id)
     assert site.get_status().downloaded_bytes < len(data) / 2
+
+
+def test_compressed_file_of_a_removed_hub_is_imported(start_network):
+    network = start_network(4, 1, use_proxy=True)
+    network.partition_nodes(removed := network.hubs[2:])
+    wait_for_links(network.hubs, 1)
+    segment_id, data = serialize_arrays(create_transitions())
+    assert upload_file(network, removed[0], segment_id, stored := build_stored_file(data)) == "saved"
+    for hub in removed:
+        hub.kill()
+        network.hubs[0].channel.call(RemoveHub(hub.name, is_dead=True, abandon_last_copies=True))
+
+    assert import_directory(network, removed[0])["imported_count"] == 1
+
+    assert [hub.get_segment_path(segment_id).read_bytes() for hub in network.hubs[:2]] == [stored] * 2
+    assert compute_sorted_hashes(pull_segments(network.open_agent("learner"), 1)) == [segment_id]
+    assert network.sites[0].get_status().stored_bytes == len(stored)
 
 
 def test_raw_and_compressed_segments_are_repaired_together(start_network):
