@@ -154,7 +154,7 @@ def test_file_that_matches_its_checksum_and_does_not_decode_is_replaced(start_ne
 def test_download_restarts_at_a_hub_with_another_stored_file(start_network, other_form):
     network = start_network(2, 2, use_proxy=True, site_config={"prefetch_tasks": ["other"]})
     site = network.sites[1]
-    segment_id, data = save_transitions(network, 8_000_000, value_count=256)
+    segment_id, data = save_transitions(network, 8_000_000, value_count=1 if other_form == "shorter" else 256)
     first_hub, other_hub = network.hubs[1], network.hubs[0]
     compressed = other_hub.get_segment_path(segment_id).read_bytes()
     frame = compressed[len(build_stored_file(data, b"")) :]
@@ -166,7 +166,8 @@ def test_download_restarts_at_a_hub_with_another_stored_file(start_network, othe
     network.throttle_links([site], [first_hub], 600_000)
 
     with contextlib.closing(start_request(site.channel, "GET", f"/v1/segments/{segment_id}")) as connection:
-        wait_until(lambda: site.get_status().downloaded_bytes > 0)
+        # The shorter file ends before the offset at which the download would resume.
+        wait_until(lambda: site.get_status().downloaded_bytes > 100_000)
         network.partition_nodes([site], [first_hub])
         assert connection.getresponse().read() == data
 
