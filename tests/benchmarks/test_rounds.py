@@ -13,7 +13,7 @@ from pathlib import Path
 import click
 import numpy as np
 import pytest
-import pyzstd
+import zstandard
 
 from benchmarks.rounds.analysis import Run
 from benchmarks.rounds.barrier import Barrier
@@ -104,7 +104,7 @@ def test_payloads_are_new_and_compress_as_documented(tmp_path, payload, min_rati
     assert get_segment_index(columns) == 7
     assert len(data) == pytest.approx(2_000_000, rel=0.01)
     assert compute_digest(columns) != compute_digest(other_columns)
-    assert min_ratio < len(data) / len(pyzstd.compress(data, 3)) < max_ratio
+    assert min_ratio < len(data) / len(zstandard.compress(data, 3)) < max_ratio
 
 
 def test_digest_covers_the_last_byte_of_every_column(tmp_path):

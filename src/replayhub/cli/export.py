@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 import click
 
@@ -14,11 +14,13 @@ from replayhub.cli.listing import iterate_selected_pages, selector_options
 from replayhub.cli.options import DIRECTORY, agent_kit_option, create_timeout_option, hub_option, json_option
 from replayhub.cli.output import Progress, print_result
 from replayhub.client.connection import NodeConnection
-from replayhub.client.reader import Reader
-from replayhub.client.segments import Segment
 from replayhub.errors import SegmentPrunedError
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.units import format_count, format_size
+
+if TYPE_CHECKING:
+    from replayhub.client.reader import Reader
+    from replayhub.client.segments import Segment
 
 READ_AHEAD_COUNT = 2
 
@@ -26,7 +28,7 @@ READ_AHEAD_COUNT = 2
 class SegmentWriter(Protocol):
     def needs_segment(self, entry: SegmentEntry) -> bool: ...
 
-    def write_segment(self, entry: SegmentEntry, segment: Segment) -> None: ...
+    def write_segment(self, entry: SegmentEntry, segment: "Segment") -> None: ...
 
     def finish_export(self) -> None: ...
 
@@ -59,6 +61,8 @@ def command(
 
     Selects as 'replayhub list' does, moves no cursor, and records each segment's ID, task, site, agent and time.
     """
+    from replayhub.client.reader import Reader  # Deferred, because NumPy would slow down every command.
+
     writer = _create_writer(format_name, output_directory)
     reader = Reader(kit_path, timeout_seconds, connection=NodeConnection.from_agent_kit(kit_path, timeout_seconds))
     pages = iterate_selected_pages(kit_path, hub_name, tasks, sites, agents, since, until, timeout_seconds)
@@ -97,7 +101,9 @@ def _create_writer(format_name: str, output_directory: Path) -> SegmentWriter:
         raise click.ClickException(f"{error}. Install replayhub with its extra [{format_name}].") from error
 
 
-def _read_segments(reader: Reader, entries: Iterable[SegmentEntry]) -> Iterator[tuple[SegmentEntry, Future[Segment]]]:
+def _read_segments(
+    reader: "Reader", entries: Iterable[SegmentEntry]
+) -> Iterator[tuple[SegmentEntry, Future["Segment"]]]:
     """Read the next segments while the caller writes one."""
     with ThreadPoolExecutor(READ_AHEAD_COUNT) as executor:
         reads: deque[tuple[SegmentEntry, Future[Segment]]] = deque()

@@ -13,7 +13,7 @@ SLOW_ROUND_COUNT = 8
 FAST_BATCH_COUNT = 200
 REPLAY_BYTES = 2_000_000
 EARLY_TASKS, LATE_TASKS = TASKS[:2], TASKS[2:]
-CAP_BYTES_PER_SEGMENT = 200_000  # For all hubs together. Two copies of a segment need about twice that.
+CAP_BYTES_PER_SEGMENT = 34_000  # For all hubs together. Two compressed copies of a segment need about 86 kB.
 FAULTS: dict[float, FaultKind] = {
     0.1: "kill",
     0.2: "prune",
