@@ -74,6 +74,10 @@ ran side by side, and took turns in random order for each save. Cells are the me
 By the median run, compression and all other changes cost 1 to 3%. **The egress record's sync adds about 2 ms more, which makes it
 8 to 9% for small segments**, and 4% for 40 MB. Separate runs of each release had drifted by more than that difference.
 
+Under load it is the same. With `--profile small --sites 9 --duration 25s`, in three alternating pairs, turnaround at p50 was 73, 79 and
+71 ms against 0.2.0's 66, 72 and 64, and at p99 3.3, 1.1 and 1.4 s against 3.3, 0.8 and 0.9. **So the target of 5% is missed.** Two attempts to
+separate the egress record under that load, and to try a preallocated record file, drowned in other tenants' noise: equal code gave 61 to 102 ms.
+
 On loopback, which has no link to relieve, compression loses: a save of `crop_int16` takes about 250 ms instead of 140, and one of
 normalized floats 280.
 
@@ -89,6 +93,22 @@ normalized floats 280.
 The site's CPU is less from three agents on, and it is spent before the round ends. A peak's mean pull has 95 segments, which an
 agent would decode for 4 s. So the site decodes. The agent's side was measured only in this experiment, not in a network. The price is
 the site's disk: 2.9 TB a day today, and 14 TB at the growth target. It is now the cause of the longest rounds; see below.
+
+## One machine, with limited links
+
+`python -m benchmarks.rounds local --seed 311` on an idle 32-core machine, without delay or loss. One run each; seconds, p50 / p99.
+
+| Run | 0.2.0 | Now | Its bound |
+|---|---|---|---|
+| `peak --scale 0.1`, `crop_int16` | 0.73 / 2.96 | 0.41 / **3.73** | 0.02 / 0.08 |
+| `peak --scale 0.1`, `crop_float32_normalized` | 10.1 / 41.5 | 0.56 / 3.37 | 0.12 / 0.51 |
+| `hospital --duration 60s`, `crop_int16` | 0.86 / 13.7 | 0.40 / 8.18 | 0.02 / 0.21 |
+| The same with the data in tmpfs; seeds 311 to 313 | | 0.54 / 1.00, 0.31 / 1.02, 0.35 / 0.88 | 0.02 to 0.04 / 0.21 |
+
+In the first row, the p99 is worse than 0.2.0's, whose own compression was active on these slow links. No new run waited for a segment
+to reach its site; the slow rounds waited for saves and reads. All nodes share one disk here, and for `hospital` the tail vanishes in
+tmpfs, so the cause is probably the writeback of every site's decoded files. The site at 100 Mbit/s had eleven rounds of 0.44 to 0.51 s
+and one of 5.2 s, against 0.85 to 13.7 s. `hospital`'s target, twice the bound, is missed even in tmpfs.
 
 ## Full size
 
@@ -185,4 +205,5 @@ The stamps come from three machines' clocks, which agree within tens of millisec
    address the first.
 3. Decoded writes compete with the outbox for the disk. Prefetch could yield to a slow sync, or a backlog could stay compressed until an
    agent needs it. Relays need the stored file at sites anyway.
-4. The second hub decodes for 80 ms after the last byte, and compression ends 100 ms after the arrival.
+4. An upload's deadline ignores the hubs' decoding, so 1 GB of zeros was sent to three hubs. For crops, 2 of about 460 uploads were repeated.
+5. The second hub decodes for 80 ms after the last byte, and compression ends 100 ms after the arrival.

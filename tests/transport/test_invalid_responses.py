@@ -153,6 +153,24 @@ async def test_connections_to_a_stalled_peer_do_not_accumulate(tmp_path, monkeyp
             await asyncio.sleep(0.05)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="TR1: pyreqwest cannot abort a request without a response"
+)
+@run_async
+async def test_first_request_to_a_stalled_peer_ends_at_its_timeout(tmp_path):
+    async def read_until_closed(reader, _writer):
+        readers.append(reader)
+        await reader.read()
+
+    readers = []
+    async with run_mock_server(tmp_path, read_until_closed) as kit:
+        channel = HttpsChannel(create_client(kit.ca_certificate), kit.get_site_url(), lambda: kit.token)
+        with pytest.raises(UnreachableError):
+            await channel.call(GetStatus(), 1)
+        await asyncio.sleep(2)
+        assert [reader.at_eof() for reader in readers] == [True]
+
+
 @run_async
 async def test_slow_message_arrives_after_a_timeout(tmp_path):
     async def send_slowly(reader, writer):
