@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from replayhub.concurrency import cancel_tasks, run_in_thread
-from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.errors import InvalidSegmentError, StorageFullError, UnavailableError
 from replayhub.segment.encoding import encode_segment
 from replayhub.store import files as files_module
 from replayhub.store import incoming as incoming_module
@@ -60,7 +60,6 @@ def test_interrupted_transfer_reaches_the_file_and_all_followers(tmp_path, monke
                     task = asyncio.create_task(incoming.receive(chunks))
                     await asyncio.sleep(0)
                     await cancel_tasks([task])
-                    assert incoming.is_resumable
                 await incoming.receive(generate_chunks(generator, data, incoming.received_bytes))
                 await incoming.publish()
             assert await early_reads == [data, data]
@@ -102,3 +101,35 @@ def test_block_is_reused_only_after_its_last_view_is_released():
     assert view == b"kept"
     del view
     assert allocate_block()[10:14] == b"kept"
+
+
+@pytest.mark.parametrize("is_durable", [False, True])
+@pytest.mark.parametrize("damaged_index", [None, 0, 3])
+def test_ranges_in_any_order_are_verified_and_damaged_ones_replaced(tmp_path, is_durable, damaged_index):
+    generator, size, range_bytes = random.Random(f"{is_durable}/{damaged_index}"), 5_000_001, 1_000_000
+    segment_id, data = create_segment(generator, size)
+    files = SegmentFiles(DiskVolume(tmp_path, is_durable=is_durable), run_in_thread)
+    ranges = {start: data[start : start + range_bytes] for start in range(0, size, range_bytes)}
+
+    async def transfer_segment():
+        async with files.create_incoming(segment_id, size) as incoming:
+            with incoming.open_follower() as follow_chunks:
+                follower = asyncio.create_task(collect_chunks(follow_chunks(0, size)))
+                for start in generator.sample(list(ranges), len(ranges)):
+                    is_damaged = start // range_bytes == damaged_index
+                    await incoming.write_range(start, bytes(range_bytes) if is_damaged else ranges[start])
+                if damaged_index is None:
+                    await incoming.verify_ranges()
+                    assert await follower == data
+                else:
+                    with pytest.raises(InvalidSegmentError):
+                        await incoming.verify_ranges()
+                    incoming.discard_hash()
+                    await incoming.write_range(damaged_index * range_bytes, ranges[damaged_index * range_bytes])
+                    await incoming.verify_ranges()
+                    with pytest.raises(UnavailableError, match="aborted"):
+                        await follower
+            await incoming.publish()
+
+    asyncio.run(transfer_segment())
+    assert next(tmp_path.rglob(segment_id)).read_bytes() == data

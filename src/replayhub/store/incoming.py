@@ -6,7 +6,7 @@ import math
 from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterator
 
 from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all, get_time
-from replayhub.errors import UnavailableError
+from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BlockWriter, get_block_stop
@@ -39,14 +39,11 @@ class IncomingSegment:
         self._batch_offset = 0
         self._batch_deadline = -math.inf
         self._hashing: asyncio.Task[None] | None = None
+        self._range_stops: dict[int, int] = {}  # By start: ranges that are written, and not hashed yet.
+        self._is_hashing_ranges = True  # False after a mismatch, since it is unknown which bytes will be replaced.
         self._readable_bytes = 0
         self._is_closed = False
         self._progress = Signal()
-
-    @property
-    def is_resumable(self) -> bool:
-        """Whether bytes are missing and no write has failed."""
-        return self.received_bytes < self.size and not self._writer.has_failed
 
     def close(self) -> None:
         self._is_closed = True
@@ -68,7 +65,7 @@ class IncomingSegment:
     async def receive(self, chunks: AsyncIterable[Chunk]) -> None:
         """Verify and write `chunks`. Receiving, hashing, writing and the followers' reads all overlap.
 
-        After an interruption, another call may continue at `received_bytes` if `is_resumable`.
+        After an interruption, another call may continue at `received_bytes`, unless a write has failed.
         """
         try:
             await self._submit_batch()
@@ -104,6 +101,10 @@ class IncomingSegment:
 
         await self._run_blocking(copy_and_hash)
         self._writer.commit_range(start, stop := start + len(view))
+        self._release_bytes(stop)
+
+    def _release_bytes(self, stop: int) -> None:
+        """Let followers read the hashed bytes before `stop`."""
         if stop == self.size:
             self._verifier.finish()  # R7: a follower gets the last bytes only if the whole segment is correct.
         if self._verifier.header:
@@ -117,10 +118,60 @@ class IncomingSegment:
         finally:
             await self._writer.wait_for_writes()
 
-    async def wait_until_readable(self, offset: int) -> None:
-        """Wait for the byte at `offset`. None is readable before the header has been validated."""
-        await self._progress.wait_until(lambda: offset < self._readable_bytes or self._is_closed)
-        if offset >= self._readable_bytes:
+    async def write_range(self, start: int, data: bytes) -> None:
+        """An alternative to `receive`: write disjoint ranges in any order, one at a time, then call `verify_ranges`.
+
+        Bytes are hashed in order: from memory if they are next, and otherwise from the file, once the gap is filled.
+        """
+        stop = start + len(data)
+        self._range_stops[start] = stop
+        hashed_stop = self.received_bytes
+        while self._is_hashing_ranges and hashed_stop in self._range_stops:
+            hashed_stop = self._range_stops.pop(hashed_stop)
+        is_next = hashed_stop > self.received_bytes
+
+        def write_and_hash() -> None:
+            self._file.write(start, data)
+            if is_next:
+                self._verifier.update(data)
+                self._hash_file(stop, hashed_stop)
+
+        try:
+            await defer_cancellation(asyncio.ensure_future(self._run_blocking(write_and_hash)))
+            if is_next:
+                self.received_bytes = hashed_stop
+                self._release_bytes(hashed_stop)
+        except InvalidRequestError:  # `verify_ranges` raises it again.
+            self.discard_hash()
+
+    def _hash_file(self, start: int, stop: int) -> None:
+        while start < stop and (chunk := self._file.read(start, min(READ_CHUNK_BYTES, stop - start))):
+            self._verifier.update(chunk)
+            start += len(chunk)
+
+    def discard_hash(self) -> None:
+        """Prepare for the replacement of damaged ranges. R7: present followers may have read them, and are aborted."""
+        self._verifier = type(self._verifier)(self.id, self.size)
+        self._is_hashing_ranges, self._readable_bytes = False, 0
+        self._progress.notify()
+
+    async def verify_ranges(self) -> None:
+        """Raise InvalidSegmentError unless the file is correct. Then call `discard_hash` before the next write."""
+        if not self._is_hashing_ranges:
+            await defer_cancellation(asyncio.ensure_future(self._run_blocking(lambda: self._hash_file(0, self.size))))
+        self._release_bytes(self.size)
+
+    async def wait_until_readable(self, offset: int, verifier: SegmentVerifier | None = None) -> None:
+        """Wait for the byte at `offset`. None is readable before the header has been validated.
+
+        The wait also fails if `verifier`, which checked the bytes that the caller has read, was discarded.
+        """
+
+        def is_discarded() -> bool:
+            return verifier not in (None, self._verifier)
+
+        await self._progress.wait_until(lambda: offset < self._readable_bytes or self._is_closed or is_discarded())
+        if offset >= self._readable_bytes or is_discarded():
             raise UnavailableError(f"The transfer of segment {self.id} was aborted at byte {self._readable_bytes}.")
 
     @contextlib.contextmanager
@@ -129,7 +180,7 @@ class IncomingSegment:
 
         async def follow_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             while start < stop:
-                await self.wait_until_readable(start)
+                await self.wait_until_readable(start, verifier)
                 end = min(stop, self._readable_bytes, get_block_stop(start), start + chunk_bytes)
                 if (chunk := self._writer.read_range(start, end)) is not None:
                     yield chunk
@@ -138,6 +189,7 @@ class IncomingSegment:
                         yield chunk
                 start = end
 
+        verifier = self._verifier
         if self._is_closed:
             raise UnavailableError(f"The transfer of segment {self.id} has ended.")
         with contextlib.closing(self._file.duplicate()) as file:
