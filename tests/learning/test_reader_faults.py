@@ -41,7 +41,7 @@ def test_requests_that_wait_for_slow_downloads_block_no_read(world, segment_coun
 
     async def read_during_downloads():
         has_bandwidth = asyncio.Event()
-        node.fetcher.rate_limiter = SimpleNamespace(consume=lambda _size: has_bandwidth.wait())
+        node.downloader.rate_limiter = SimpleNamespace(consume=lambda _size: has_bandwidth.wait())
         tasks = []
         for _ in range(repeat_count):
             tasks += [asyncio.create_task(read_size(segment_id)) for segment_id in uncached_ids]
@@ -64,7 +64,7 @@ def test_downloads_of_uncached_segments_are_limited(world):
             return source.size
 
     async def read_all():
-        node.fetcher.rate_limiter = SimpleNamespace(consume=lambda _size: asyncio.sleep(5))
+        node.downloader.rate_limiter = SimpleNamespace(consume=lambda _size: asyncio.sleep(5))
         return await asyncio.gather(*map(read_size, segment_ids), return_exceptions=True)
 
     node, segment_ids = world.site.node, world.add_segments(65)

@@ -110,15 +110,15 @@ class SimulatedChannel:
             await cancel_tasks([sending])
 
     @contextlib.asynccontextmanager
-    async def get_segment(self, segment_id, offset=0):
+    async def get_segment(self, segment_id, start=0, stop=None):
         async def handle_get(node, principal, send_response):
             as_stored = self._process is not self._world.client_process  # Only nodes ask for stored files.
             async with node.open_segment(principal, segment_id, as_stored=as_stored) as source:
-                parse_range(f"bytes={offset}-" if offset else None, source.size)  # Another hub's file may be longer.
-                self._world.counts["transfer: download resumed"] += offset > 0
-                body = Body(self._world, self._target_name, self._process.name, source.size - offset)
+                self._world.counts["transfer: download resumed"] += start > 0
+                byte_range = parse_range(f"bytes={start}-{stop - 1 if stop else ''}", source.size)
+                body = Body(self._world, self._target_name, self._process.name, byte_range[1] - start)
                 send_response((Download(source.size, body.read_chunks(), etag=source.etag), body))
-                async with contextlib.aclosing(source.read_chunks(offset, source.size)) as chunks:
+                async with contextlib.aclosing(source.read_chunks(*byte_range)) as chunks:
                     await body.send_chunks(current_process.get(), chunks)
 
         download, body = await self._wait_for_response(self._send_request(handle_get), TRANSFER_TIMEOUT_SECONDS)

@@ -9,9 +9,9 @@ import pytest
 
 from replayhub.errors import ReplayHubError, UnreachableError
 from replayhub.node import segment_sources
-from replayhub.node.source_load import SourceLoad
 from replayhub.store import blocks, files
 from replayhub.store.incoming import IncomingSegment
+from replayhub.transfer.planner import Planner
 from replayhub.transport.messages.sync import Ping
 from tests.harness.scripted_world import run_script
 from tests.simulation import scale
@@ -117,7 +117,7 @@ def test_seeds_run_the_code_for_large_and_compressed_segments(monkeypatch, caplo
         count_calls(blocks, "allocate_block"),
         count_calls(IncomingSegment, "wait_until_readable"),
         count_calls(segment_sources, "_pass_through"),
-        count_calls(SourceLoad, "_estimate_cost"),
+        count_calls(Planner, "_abandon_route"),
         "transfer: download resumed",
         "compression: add of a compressed file",
         "compression: different files of one ID",

@@ -50,11 +50,11 @@ def test_unavailable_segments_do_not_block_a_pull():
 @pytest.mark.parametrize("wait_seconds", [0, 1])
 def test_short_pulls_pass_more_unavailable_segments_than_fit_the_window(monkeypatch, order, has_outage, wait_seconds):
     async def run_scenario(world):
-        async def fetch_unless_unavailable(segment_id, should_suspend):
+        async def fetch_unless_unavailable(segment_id, should_suspend, **options):
             await asyncio.sleep(0.3)
             if segment_id not in available_ids or (has_outage and pull_number < 40):
                 raise UnavailableError("No reachable hub holds the segment.")
-            await fetch_segment(segment_id, should_suspend)
+            await fetch_segment(segment_id, should_suspend, **options)
 
         available_ids = (await save_uncached_segments(world, 44))[20:24]
         channel, fetcher = world.create_channel(world.sites[0]), world.sites[0].node.fetcher
@@ -154,10 +154,10 @@ def test_pull_times_out_while_transfers_keep_failing(world, monkeypatch, segment
         raise UnreachableError("Connection reset.")
 
     @contextlib.asynccontextmanager
-    async def ignore_range(_channel, _segment_id, offset=0):
+    async def ignore_range(_channel, _segment_id, start=0, stop=None):
         if next(request_numbers) >= max_request_count:  # Ends a pull that ignores its timeout.
             raise UnreachableError("Connection refused.")
-        yield Download(SEGMENT_BYTES, send_truncated_body(), repeated_bytes=offset)
+        yield Download(SEGMENT_BYTES, send_truncated_body(), is_range_ignored=bool(start or stop))
 
     async def discard_cached_segments():
         world.site.node.cache.discard(segment_ids)

@@ -193,12 +193,12 @@ def test_node_never_forwards_the_whole_of_a_damaged_segment(server, is_compresse
         await asyncio.sleep(1)
         if server.endswith("without space"):
             machine.node.cache.files.volume.get_free_bytes = lambda: 0
-        start_bytes, received = machine.node.fetcher.downloaded_bytes, b""
+        start_bytes, received = machine.node.downloader.downloaded_bytes, b""
         with contextlib.suppress(ReplayHubError):
             async with world.create_channel(machine, token).get_segment(upload.id) as download:
                 async for chunk in download.chunks:
                     received += chunk
-        assert machine.node.fetcher.downloaded_bytes > start_bytes
+        assert machine.node.downloader.downloaded_bytes > start_bytes
         assert len(received) < upload.size, "R7: a reader received the last byte of a damaged segment"
 
     run_script(run_scenario, block_bytes=256)

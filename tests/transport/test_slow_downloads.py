@@ -2,14 +2,13 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
 
 from replayhub.concurrency import get_time
 from replayhub.errors import UnreachableError
-from replayhub.node import progress
-from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
 from replayhub.transport.client import HttpsChannel, create_client
 from tests.harness import get_sorted_ids, publish_saved
 from tests.harness.coroutines import run_async, run_simulated
@@ -34,18 +33,28 @@ def create_response(chunks):
     return Mock(status=200, get_header={"content-length": str(SIZE)}.get, body_reader=body_reader)
 
 
-def create_site_behind_buffering_proxy(megabits_per_second):
+def create_site_behind_buffering_proxy(megabits_per_second, *, has_ranges=True):
     """The proxy sends a response's headers only once it has received the whole body."""
+
+    @contextlib.asynccontextmanager
+    async def open_response(hub, start=0, stop=None):
+        async with hub.get_segment(SEGMENT.id, start, stop) as download:
+            body = b"".join([chunk async for chunk in download.chunks])
+        response = create_response(read_chunks(0, len(body), body))
+        if stop:
+            content_range = f"bytes {start}-{start + len(body) - 1}/{SIZE}"
+            response.status = 206
+            response.get_header = {"content-length": str(len(body)), "content-range": content_range}.get
+        yield response
+
     site = FakeSite(megabits_per_second)
     for hub in site.hubs:
 
-        @contextlib.asynccontextmanager
-        async def open_response(hub=hub):
-            async with hub.get_segment(SEGMENT.id) as download:
-                chunks = read_chunks(0, SIZE, b"".join([chunk async for chunk in download.chunks]))
-            yield create_response(chunks)
+        def build_response(hub=hub):
+            first, last = hub.channel._client.header.call_args.args[1].removeprefix("bytes=").split("-")
+            return open_response(hub, int(first), int(last) + 1)
 
-        hub.channel = create_mock_channel(build_streamed=open_response)
+        hub.channel = create_mock_channel(build_streamed=build_response if has_ranges else partial(open_response, hub))
     return site
 
 
@@ -67,8 +76,7 @@ async def test_backlog_is_downloaded_through_a_buffering_proxy():
 
 
 @run_simulated
-async def test_segment_is_downloaded_once_through_a_buffering_proxy(monkeypatch):
-    monkeypatch.setattr(progress, "BUFFERED_BYTES", progress.BUFFERED_BYTES * SIZE // TYPICAL_SEGMENT_BYTES)
+async def test_segment_is_downloaded_once_through_a_buffering_proxy():
     site = create_site_behind_buffering_proxy(48)  # One segment takes 2 s.
     for _ in range(3):
         await site.download_segment()
@@ -88,7 +96,8 @@ async def test_response_timeout_is_bounded_and_returns_to_its_default(monkeypatc
     async def time_failure():
         start_time = get_time()
         with pytest.raises(UnreachableError):
-            await site.download_segment()
+            async with site.hubs[0].channel.get_segment(SEGMENT.id, 0, SIZE):
+                pass
         return round(get_time() - start_time)
 
     site = create_site_behind_buffering_proxy(48)
@@ -101,6 +110,15 @@ async def test_response_timeout_is_bounded_and_returns_to_its_default(monkeypatc
     assert await time_failure() == 30
 
 
+@run_simulated
+async def test_download_from_the_only_hub_fails_if_that_hub_is_frozen():
+    site = create_site_behind_buffering_proxy(48)
+    del site.hubs[1:]
+    site.hubs[0].fault = "frozen"
+    with pytest.raises(UnreachableError):
+        await asyncio.wait_for(site.download_segment(), 900)
+
+
 @pytest.mark.parametrize("is_buffering", [False, True])
 @run_simulated
 async def test_download_completes_if_every_suspension_discards_its_progress(is_buffering):
@@ -109,7 +127,7 @@ async def test_download_completes_if_every_suspension_discards_its_progress(is_b
         async with site.hubs[0].get_segment(SEGMENT.id) as download:
             yield create_response(download.chunks)
 
-    site = create_site_behind_buffering_proxy(9.6)
+    site = create_site_behind_buffering_proxy(9.6, has_ranges=False)
     if not is_buffering:
         site.hubs[0].channel = create_mock_channel(build_streamed=ignore_range)
     await asyncio.wait_for(site.download_segment(should_suspend=lambda: get_time() % 10 > 5), 120)

@@ -309,6 +309,10 @@ class Hub(Node):
         ranks = {name: index for index, name in enumerate(ranking)}
         return sorted(self.links.list_reachable(), key=lambda link: ranks.get(link.name, len(ranks)))
 
+    def list_standby_names(self, segment_id: str, /) -> frozenset[str]:
+        homes = Placement.from_settings(self.catalog.settings).select_homes(segment_id)
+        return frozenset(link.name for link in self.links if link.name not in homes)
+
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         if upload.is_replica:
             principal.require_role("hub")

@@ -25,6 +25,7 @@ from replayhub.node.follower import CatalogFollower
 from replayhub.node.links import HubLink, HubLinks
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.node.prune_cleanup import PruneCleanup
+from replayhub.node.range_downloader import RangeDownloader
 from replayhub.node.rollback_check import RollbackCheck
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.cache import FREE_SPACE_CHECK_INTERVAL_SECONDS, SegmentCache
@@ -77,7 +78,10 @@ class Node(abc.ABC):
         # Each holds a zstd window of up to 128 MiB for as long as its client reads.
         self.decoding_pool = AdmissionPool("decoded downloads", environment.random, slot_count=8, client_slot_count=4)
         self.throughput = ThroughputMonitor()
-        self.fetcher = SegmentFetcher(self.catalog, self.cache, self.throughput, self.list_sources, self.start_task)
+        self.downloader = RangeDownloader(
+            self.name, self.throughput, self.list_sources, self.list_standby_names, self.start_task
+        )
+        self.fetcher = SegmentFetcher(self.catalog, self.cache, self.downloader, self.start_task)
         self._prune_cleanup = PruneCleanup(self.catalog, self.cache, self.durable_files)
         self._task_group: asyncio.TaskGroup | None = None
         self._tasks: dict[asyncio.Task[Any], None] = {}
@@ -95,6 +99,10 @@ class Node(abc.ABC):
     @abc.abstractmethod
     def list_sources(self, segment_id: str, /) -> list[HubLink]:
         """Return the hubs from which to download a segment, best first."""
+
+    @abc.abstractmethod
+    def list_standby_names(self, segment_id: str, /) -> frozenset[str]:
+        """Return the sources that probably lack a segment, and so get no share of its download."""
 
     @abc.abstractmethod
     async def verify_durable_file(self, segment_id: str) -> None:

@@ -16,7 +16,6 @@ BUFFERED_BYTES = 4 * 1024 * 1024  # Socket buffers make progress visible only in
 INITIAL_BYTES_PER_SECOND = 500e3  # Pessimistic: a needless hedge costs most on the slowest links.
 MIN_SAMPLE_BYTES = 1_000_000  # Smaller transfers measure latency.
 SAMPLE_COUNT = 9
-BUFFERED_DELAY_FRACTION = 0.5  # A download that waited this part of its time for its first byte was buffered.
 SLOW_TRANSFER_SECONDS = 5.0
 SATURATION_SECONDS = 30.0  # On a slow link, a send buffer can hide an upload's progress for this long.
 
@@ -24,7 +23,6 @@ SATURATION_SECONDS = 30.0  # On a slow link, a send buffer can hide an upload's 
 class ThroughputMonitor:
     def __init__(self, prior: "ThroughputMonitor | None" = None) -> None:
         self.active_count = 0
-        self.is_buffered = False  # The latest large transfer arrived all at once, as behind a proxy that buffers.
         self._prior = prior  # Supplies the samples until this monitor has its own.
         self._samples: deque[float] = deque(maxlen=SAMPLE_COUNT)
         self._saturation_end_time = -math.inf
@@ -59,8 +57,6 @@ class ThroughputMonitor:
     def record_sample(self, deadline: "ProgressDeadline") -> None:
         if deadline.transferred_bytes >= MIN_SAMPLE_BYTES:
             self._samples.append((get_time() - deadline.start_time) / deadline.transferred_bytes)
-        if deadline.transferred_bytes > BUFFERED_BYTES:
-            self.is_buffered = deadline.delay_seconds > BUFFERED_DELAY_FRACTION * (get_time() - deadline.start_time)
 
 
 class ProgressDeadline:
@@ -75,7 +71,6 @@ class ProgressDeadline:
         self._size = size
         self.start_time = get_time()
         self.transferred_bytes = 0
-        self.delay_seconds = 0.0  # Until the first byte.
         self._end_time = math.inf
         self.record_progress(0)
 
@@ -88,15 +83,7 @@ class ProgressDeadline:
         # A failed sync counts only while the deadline is a guess: on a saturated link, syncs with good hubs time out.
         return self.is_expired or not (self._link.is_up or self._monitor.get_samples())
 
-    def extend_if_buffered(self) -> None:
-        """Allow the time of the whole download for its first byte. Call it repeatedly, as other transfers start."""
-        if self._monitor.is_buffered and not self.transferred_bytes:
-            end_time = self.start_time + STALL_SECONDS + self._get_allowed_seconds(self._size)
-            self._end_time = max(self._end_time, end_time)
-
     def record_progress(self, byte_count: int) -> None:
-        if not self.transferred_bytes:
-            self.delay_seconds = get_time() - self.start_time
         self.transferred_bytes += byte_count
         if get_time() - self.start_time > SLOW_TRANSFER_SECONDS:
             self._monitor.record_slow_progress()

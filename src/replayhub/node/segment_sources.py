@@ -79,7 +79,7 @@ async def _pass_through(node: Node, segment_id: str) -> AsyncIterator[tuple[Segm
         async def read_download() -> AsyncGenerator[Chunk, None]:
             chunk: Chunk | None = prefix
             while chunk is not None:
-                await node.fetcher.record_downloaded_bytes(len(chunk))
+                await node.downloader.record_downloaded_bytes(len(chunk))
                 yield chunk
                 chunk = await anext(download.chunks, None)
 

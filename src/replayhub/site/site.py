@@ -7,7 +7,7 @@ from typing import Any
 
 from replayhub.catalog.records import Add
 from replayhub.catalog.settings import HubMember, Role, TaskColumns
-from replayhub.concurrency import RateLimiter, repeat_forever
+from replayhub.concurrency import repeat_forever
 from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
@@ -121,7 +121,7 @@ class Site(Node):
         )
         self._segment_reads = SegmentReads(self, self.read_pool, self.fetch_pool)
         if options.download_bytes_per_second:
-            self.fetcher.rate_limiter = RateLimiter(options.download_bytes_per_second)
+            self.downloader.set_rate_limit(options.download_bytes_per_second)
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
@@ -241,11 +241,14 @@ class Site(Node):
         fallback_hubs = [link for link in self.links if add and link.is_refusing_sync]
         if not hubs:
             return fallback_hubs
-        is_recent = add is not None and self.environment.get_wall_time() - add.time < RECENT_SEGMENT_SECONDS
-        holders = [link for link in hubs if is_recent or link.name in homes]
-        first = self.fetcher.source_load.select_source(hubs[0], holders)
-        ranked_hubs = sorted(hubs, key=lambda link: (link is not first, link is not hubs[0], link.name not in homes))
-        return ranked_hubs + fallback_hubs
+        return sorted(hubs, key=lambda link: (link is not hubs[0], link.name not in homes)) + fallback_hubs
+
+    def list_standby_names(self, segment_id: str, /) -> frozenset[str]:
+        add, sources = self.catalog.get_add(segment_id), self.list_sources(segment_id)
+        if add and self.environment.get_wall_time() - add.time < RECENT_SEGMENT_SECONDS:
+            return frozenset(link.name for link in sources if link.is_refusing_sync)
+        homes = Placement.from_settings(self.catalog.settings).select_homes(segment_id)
+        return frozenset(link.name for link in sources[1:] if link.name not in homes)
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
@@ -328,7 +331,7 @@ class Site(Node):
         return add.site != self.name and (tasks is None or add.task in tasks)
 
     def get_status(self) -> status.SiteStatus:
-        rates = self.fetcher.meter.get_bytes_per_second(), self.options.download_bytes_per_second
+        rates = self.downloader.meter.get_bytes_per_second(), self.options.download_bytes_per_second
         has_started = self.mirror.has_caught_up and is_registered(self)
         unanswered_names = self.rollback_check.list_unanswered_hubs()
         return status.SiteStatus(
@@ -348,7 +351,7 @@ class Site(Node):
             abandoned_ids=[add.id for add in self.reporter.abandoned.adds[: status.MAX_NAMED_LOST_COUNT]],
             mirror_error=self.reporter.get_mirror_error(),
             storage_faults=self.durable_files.list_faults("data/segments") + self.cache.files.list_faults("data/cache"),
-            downloaded_bytes=self.fetcher.downloaded_bytes,
+            downloaded_bytes=self.downloader.downloaded_bytes,
             agents=[self._get_agent_status(cursor) for _, cursor in sorted(self.cursors.by_agent.items())],
         )
 

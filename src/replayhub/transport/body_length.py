@@ -18,3 +18,11 @@ def parse_body_length(get_header: Callable[[str], str | None]) -> int:
     if not re.fullmatch(r"[0-9]{1,20}", length):
         raise ValueError("it needs a Content-Length header with a number of bytes")
     return int(length)
+
+
+def parse_file_size(get_header: Callable[[str], str | None], start: int, stop: int | None, length: int) -> int:
+    """Return the size in `Content-Range`. Raise ValueError unless a body of `length` bytes is the requested range."""
+    match = re.fullmatch(rf"bytes {start}-{start + length - 1}/([0-9]{{1,20}})", get_header("content-range") or "")
+    if not match or start + length != min(size := int(match[1]), stop or size):
+        raise ValueError(f"its Content-Range does not match the {length} bytes at offset {start}")
+    return size

@@ -18,7 +18,7 @@ from pyreqwest.response import Response
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import UnreachableError
 from replayhub.store.volume import Chunk
-from replayhub.transport.body_length import create_length_headers, parse_body_length
+from replayhub.transport.body_length import create_length_headers, parse_body_length, parse_file_size
 from replayhub.transport.link_meter import LinkMeter
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
@@ -230,29 +230,32 @@ class HttpsChannel:
             return cast("UploadResult", decode_response(self._url, response.status, body, UploadResult))
 
     @contextlib.asynccontextmanager
-    async def get_segment(self, segment_id: str, offset: int = 0) -> AsyncIterator[Download]:
+    async def get_segment(self, segment_id: str, start: int = 0, stop: int | None = None) -> AsyncIterator[Download]:
         builder = self._build_request("GET", f"{SEGMENTS_PATH}{segment_id}?{STORED_FORM_QUERY}")
         is_fast = self._download_meter.min_bytes_per_second > DOWNLOAD_CHUNK_BYTES  # False after a timeout.
         chunk_bytes = DOWNLOAD_CHUNK_BYTES if is_fast else MIN_DOWNLOAD_CHUNK_BYTES
         builder = builder.streamed_read_buffer_limit(chunk_bytes)
-        if offset:
-            builder = builder.header("range", f"bytes={offset}-")
+        if has_range := bool(start or stop):
+            builder = builder.header("range", f"bytes={start}-{stop - 1 if stop else ''}")
         with self._download_meter.measure_transfer() as transfer:
             async with contextlib.AsyncExitStack() as stack:
                 with self._response_timeout.measure_delay() as timeout_seconds:
                     opening = self._open_response(builder, SEGMENTS_PATH, timeout_seconds, MAX_DOWNLOAD_SECONDS)
                     response = await stack.enter_async_context(opening)
-                start = offset if response.status == 206 else 0
-                if response.status != 200 and not start:
+                is_partial = has_range and response.status == 206
+                if response.status != 200 and not is_partial:
                     body = await self._read_body(response, INACTIVITY_TIMEOUT_SECONDS)
                     raise decode_error(self._url, response.status, body)
                 chunks = transfer.count_chunks(self._read_chunks(response, chunk_bytes, INACTIVITY_TIMEOUT_SECONDS))
                 try:
-                    length = parse_body_length(response.get_header)
+                    size = parse_body_length(response.get_header)
+                    if is_partial:
+                        size = parse_file_size(response.get_header, start, stop, size)
                 except ValueError as error:
                     raise UnreachableError(f"A proxy altered a response of {self._url}: {error}.") from error
-                size = check_segment_size(self._url, start + length)
-                yield Download(size, chunks, offset - start, response.get_header("etag") or "")
+                is_range_ignored = not is_partial and (start > 0 or size > (stop or size))
+                etag = response.get_header("etag") or ""
+                yield Download(check_segment_size(self._url, size), chunks, etag, is_range_ignored)
 
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):

@@ -61,8 +61,8 @@ class Service(Protocol):
 class Download(NamedTuple):
     size: int  # Of the whole stored file.
     chunks: AsyncIterator[Chunk]
-    repeated_bytes: int = 0  # How far before the requested offset `chunks` start, because a proxy ignored `Range`.
     etag: str = ""  # Two hubs may hold different stored files of one segment.
+    is_range_ignored: bool = False  # `chunks` are the whole file, because a proxy ignored `Range`.
 
 
 class Channel(Protocol):
@@ -73,5 +73,7 @@ class Channel(Protocol):
 
     async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult: ...
 
-    def get_segment(self, segment_id: str, offset: int = 0) -> AbstractAsyncContextManager[Download]:
-        """Download a hub's stored file of a segment."""
+    def get_segment(
+        self, segment_id: str, start: int = 0, stop: int | None = None
+    ) -> AbstractAsyncContextManager[Download]:
+        """Download a hub's stored file of a segment, from `start` up to `stop` or the file's end."""

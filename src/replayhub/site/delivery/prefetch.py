@@ -16,6 +16,7 @@ from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.prefetch_queue import Job, PrefetchQueue
 from replayhub.site.outbox.queue import Outbox
+from replayhub.transfer.events import Priority
 
 logger = logging.getLogger(__name__)
 
@@ -104,7 +105,7 @@ class Prefetcher:
         is_slow = self._node.throughput.estimate_seconds(job.add.stored_size) > SLOW_TRANSFER_SECONDS
         max_start_time = get_time() + SLOW_TRANSFER_SECONDS
         try:
-            await self._download(job, lambda: is_slow and has_slow_upload(max_start_time))
+            await self._download(job, Priority.PULL, lambda: is_slow and has_slow_upload(max_start_time))
         finally:
             del self._active_demands[segment_id]
             self._queued.notify()
@@ -121,17 +122,17 @@ class Prefetcher:
         job = self.queue.pop(self._needs.get_prefetch_order())
         if not self._is_worth_prefetching(job.add):
             return  # A pull downloads it if it is needed after all. Waiting would block the other jobs.
-        is_finished = await self._download(job, lambda: has_slow_upload(math.inf))
+        is_finished = await self._download(job, Priority.PREFETCH, lambda: has_slow_upload(math.inf))
         if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
             await asyncio.sleep(RETRY_SECONDS)
             self.queue.push(job._replace(attempt_count=job.attempt_count + 1))
 
-    async def _download(self, job: Job, should_suspend: Callable[[], bool]) -> bool:
+    async def _download(self, job: Job, priority: Priority, should_suspend: Callable[[], bool]) -> bool:
         """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
         segment_id = job.add.id
         await self._outbox.changed.wait_until(lambda: segment_id not in self._outbox.entries, OWN_UPLOAD_WAIT_SECONDS)
         try:
-            await self._node.fetcher.fetch_segment(segment_id, should_suspend)
+            await self._node.fetcher.fetch_segment(segment_id, should_suspend, priority=priority)
         except ReplayHubError as error:
             logger.debug("Cannot download segment %s: %s", segment_id, error)
             now = get_time()

@@ -1,0 +1,352 @@
+"""Executes the download instructions of a node's transfer planner: it requests ranges, writes them and verifies."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections import deque
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from replayhub.concurrency import KeyedLock, RateLimiter, Signal, cancel_tasks, get_time
+from replayhub.errors import (
+    InvalidRequestError,
+    OverloadedError,
+    RangeNotSatisfiableError,
+    ReplayHubError,
+    SegmentPrunedError,
+    UnavailableError,
+    UnreachableError,
+)
+from replayhub.node.hedging import select_error
+from replayhub.node.links import HubLink, call_each
+from replayhub.node.meters import DownloadMeter
+from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
+from replayhub.store.incoming import IncomingSegment
+from replayhub.store.volume import Chunk
+from replayhub.transfer import events
+from replayhub.transfer.events import Direction, Failure, Priority, Version
+from replayhub.transfer.flow_control import MAX_ROUTE_BYTES
+from replayhub.transfer.planner import Planner
+from replayhub.transport.messages.replication import ReportCorruption
+from replayhub.transport.service import Download
+
+logger = logging.getLogger(__name__)
+
+TaskStarter = Callable[[Coroutine[Any, Any, Any]], "asyncio.Task[Any]"]
+
+WHOLE_FILE_SECONDS = 600.0  # After a proxy has ignored `Range`, downloads request whole files for this long.
+WHOLE_FILE_PASS_COUNT = 2
+
+
+class _RangeIgnoredError(Exception):
+    """A proxy answered a request for a range with the whole file."""
+
+
+@dataclass(frozen=True)
+class DownloadDestination:
+    create_incoming: Callable[[int], contextlib.AbstractAsyncContextManager[IncomingSegment]]  # Takes the size.
+    publish: Callable[[IncomingSegment], Awaitable[None]]
+
+
+@dataclass(eq=False)
+class SegmentDownload:
+    id: str
+    destination: DownloadDestination
+    priority: Priority
+    suspension_conditions: list[Callable[[], bool]] = field(default_factory=list)  # One for each caller.
+    transferred_bytes: int = 0  # Including repeated ones.
+    incoming: IncomingSegment | None = None  # The file that was written last.
+    changed: Signal = field(default_factory=Signal)
+    links: dict[str, HubLink] = field(default_factory=dict)
+    errors: dict[str, ReplayHubError] = field(default_factory=dict)  # The latest of each hub.
+    steps: deque[tuple[events.Instruction, bytes] | Exception] = field(default_factory=deque)  # Executed in order.
+    range_tasks: dict[int, "asyncio.Task[None]"] = field(default_factory=dict)
+    partial_bytes: dict[int, int] = field(default_factory=dict)  # What each outstanding range has received.
+    accepted_bytes: int = 0
+    size: int = 0
+    sample: ProgressDeadline | None = None  # Measures the link for uploads and pings.
+
+    @property
+    def is_suspended(self) -> bool:
+        return bool(self.suspension_conditions) and all(condition() for condition in self.suspension_conditions)
+
+    def get_progress(self) -> int:
+        return min(self.size, self.accepted_bytes + sum(self.partial_bytes.values()))
+
+    def add_step(self, step: tuple[events.Instruction, bytes] | Exception) -> None:
+        self.steps.append(step)
+        self.changed.notify()
+
+
+class RangeDownloader:
+    def __init__(
+        self,
+        node_name: str,
+        throughput: ThroughputMonitor,
+        list_sources: Callable[[str], list[HubLink]],
+        list_standby_names: Callable[[str], frozenset[str]],
+        start_task: TaskStarter,
+    ) -> None:
+        self.planner = Planner(node_name)
+        self.rate_limiter: RateLimiter | None = None
+        self.downloaded_bytes = 0
+        self.meter = DownloadMeter()
+        self._throughput = throughput
+        self._list_sources = list_sources
+        self._list_standby_names = list_standby_names
+        self._start_task = start_task
+        self._range_owners: dict[int, SegmentDownload] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._whole_file_end_time = -math.inf
+        self._range_hub_names: set[str] = set()
+        self._first_range_locks = KeyedLock()
+
+    def set_rate_limit(self, bytes_per_second: float) -> None:
+        """The planner paces requests. The limiter also counts the bytes that no planner has requested."""
+        self.planner.links[Direction.DOWNLOAD].rate_limit = bytes_per_second
+        self.rate_limiter = RateLimiter(bytes_per_second)
+
+    async def record_downloaded_bytes(self, byte_count: int) -> None:
+        """Count bytes as they crossed the network, and wait until the rate limit allows the next ones."""
+        self.downloaded_bytes += byte_count
+        if self.rate_limiter:
+            await self.rate_limiter.consume(byte_count)
+
+    def raise_priority(self, download: SegmentDownload, priority: Priority) -> None:
+        if priority < download.priority:
+            download.priority = priority
+            self._submit_events(events.SetPriority(download, priority))
+
+    async def run_download(self, download: SegmentDownload, expected_size: int) -> None:
+        """Return once the verified file is published."""
+        download.links = {link.name: link for link in self._list_sources(download.id)}
+        download.size = expected_size
+        if get_time() >= self._whole_file_end_time:
+            with contextlib.suppress(_RangeIgnoredError):
+                return await self._download_ranges(download)
+        for link in list(download.links.values()) * WHOLE_FILE_PASS_COUNT:
+            if isinstance(download.errors.get(link.name, UnreachableError("")), UnreachableError):
+                with self._record_error(download, link):
+                    return await self._download_whole_file(download, link)
+        raise select_error(list(download.errors.values()))
+
+    async def _download_ranges(self, download: SegmentDownload) -> None:
+        hubs = tuple(events.Peer(link.name, link.round_trip_seconds) for link in download.links.values())
+        transfer = events.AddTransfer(
+            download,
+            download.id,
+            Direction.DOWNLOAD,
+            download.size,
+            download.priority,
+            hubs,
+            standby_names=self._list_standby_names(download.id),
+        )
+        async with contextlib.AsyncExitStack() as resources:
+            try:
+                self._submit_events(transfer, events.SetPaused(download, download.is_suspended))
+                await self._execute_steps(download, resources)
+            finally:
+                download.incoming, download.accepted_bytes, tasks = None, 0, list(download.range_tasks.values())
+                self._submit_events(events.CancelTransfer(download))
+                await cancel_tasks(tasks)
+        if download.sample:
+            self._throughput.record_sample(download.sample)
+
+    async def _execute_steps(self, download: SegmentDownload, resources: contextlib.AsyncExitStack) -> None:
+        files: dict[Version, IncomingSegment] = {}
+        while True:
+            step = await self._wait_for_step(download)
+            if isinstance(step, Exception):
+                raise step
+            match step:
+                case events.WriteRange(version=version, start=start), data:
+                    if version not in files:
+                        creation = download.destination.create_incoming(version.size)
+                        files[version], download.size = await resources.enter_async_context(creation), version.size
+                    download.incoming = files[version]
+                    download.changed.notify()
+                    await files[version].write_range(start, data)
+                case events.VerifyFile(version=version), _:
+                    is_correct = await self._publish_file(download, files[version])
+                    self._submit_events(events.FileVerified(download, is_correct))
+                    if is_correct:  # At once, because the published file must not count as incoming too.
+                        return
+                case events.EndTransfer(), _:
+                    raise select_error(list(download.errors.values()))
+
+    async def _wait_for_step(self, download: SegmentDownload) -> tuple[events.Instruction, bytes] | Exception:
+        while True:
+            transfer = self.planner.transfers.get(download)
+            if transfer and transfer.is_paused != download.is_suspended:
+                download.sample = None
+                self._submit_events(events.SetPaused(download, not transfer.is_paused))
+            if download.steps:
+                return download.steps.popleft()
+            download.changed.notify()  # Ranges may be waiting for the disk.
+            await download.changed.wait(CHECK_INTERVAL_SECONDS if download.suspension_conditions else None)
+
+    async def _publish_file(self, download: SegmentDownload, incoming: IncomingSegment) -> bool:
+        try:
+            await incoming.verify_ranges()
+            await download.destination.publish(incoming)  # A site decodes the file now, and may find it damaged.
+        except InvalidRequestError as error:
+            logger.debug("The download of segment %s is damaged: %s", download.id, error)
+            incoming.discard_hash()
+            return False
+        return True
+
+    def _submit_events(self, *new_events: events.Event, completed: tuple[int, bytes] = (0, b"")) -> None:
+        """`completed` has the start and the bytes of the range that a RangeCompleted reports."""
+        for instruction in self.planner.handle_events(get_time(), new_events):
+            self._execute_instruction(instruction, *completed)
+        if self._timer:
+            self._timer.cancel()
+        if self.planner.transfers and self.planner.wake_time < math.inf:
+            self._timer = asyncio.get_running_loop().call_at(self.planner.wake_time, self._submit_events)
+
+    def _execute_instruction(self, instruction: events.Instruction, offset: int, data: bytes) -> None:
+        match instruction:
+            case events.SendRequest(peer=peer):
+                for part in instruction.ranges:  # Hubs have no route for batches.
+                    download = part.key
+                    assert isinstance(download, SegmentDownload)
+                    self._range_owners[part.id] = download
+                    download.range_tasks[part.id] = asyncio.create_task(self._fetch_range(download, peer, part))
+            case events.CancelRange(range_id=range_id):
+                self._forget_range(range_id).cancel()
+            case events.WriteRange(key=SegmentDownload() as download, start=start, stop=stop):
+                download.accepted_bytes += stop - start
+                download.add_step((instruction, data[start - offset : stop - offset]))
+            case events.ReportCorruption(key=SegmentDownload() as download, peer=peer):
+                self._report_damage(download, download.links[peer])
+            case (
+                events.VerifyFile(key=SegmentDownload() as download)
+                | events.EndTransfer(key=SegmentDownload() as download)
+            ):
+                download.add_step((instruction, b""))
+
+    def _forget_range(self, range_id: int) -> "asyncio.Task[None]":
+        download = self._range_owners.pop(range_id)
+        download.partial_bytes.pop(range_id, None)
+        return download.range_tasks.pop(range_id)
+
+    def _report_damage(self, download: SegmentDownload, link: HubLink) -> None:
+        logger.warning("Hub %s sent damaged bytes for segment %s.", link.name, download.id)
+        download.errors[link.name] = UnavailableError(f"Hub {link.name} sent damaged bytes for segment {download.id}.")
+        with contextlib.suppress(UnavailableError):  # The node is stopping.
+            self._start_task(call_each([link], ReportCorruption(download.id)))
+
+    @contextlib.contextmanager
+    def _record_error(self, download: SegmentDownload, link: HubLink) -> Iterator[None]:
+        try:
+            yield
+        except SegmentPrunedError:
+            raise
+        except ReplayHubError as error:
+            download.errors[link.name] = error
+
+    async def _fetch_range(self, download: SegmentDownload, peer: str, part: events.Range) -> None:
+        link, start_time, result = download.links[peer], get_time(), None
+        # A slow disk must not let received ranges accumulate in memory.
+        await download.changed.wait_until(lambda: _count_queued_bytes(download) < MAX_ROUTE_BYTES)
+        wait_seconds = get_time() - start_time
+        try:
+            with self._record_error(download, link):
+                result = await self._receive_range(download, link, part)
+        except Exception as error:  # The download's own task raises it, and cancels this range.
+            download.add_step(error)
+            return
+        if part.id not in self._range_owners:  # The client turned a cancellation into a result.
+            return
+        self._forget_range(part.id)
+        if result:
+            version, data = result
+            self._submit_events(events.RangeCompleted(part.id, version, wait_seconds), completed=(part.start, data))
+        else:
+            self._submit_events(events.RangeFailed(part.id, _classify_error(download.errors[peer])))
+
+    @contextlib.asynccontextmanager
+    async def _open_range(
+        self, download: SegmentDownload, link: HubLink, part: events.Range
+    ) -> AsyncIterator[Download]:
+        """Until a hub has answered with a part of a file, it gets one request at a time, which may fetch all of it."""
+        async with contextlib.AsyncExitStack() as stack:
+            async with contextlib.AsyncExitStack() as turn:
+                if link.name not in self._range_hub_names and part.stop - part.start < download.size:
+                    await turn.enter_async_context(self._first_range_locks.hold(link.name))
+                    if link.name in self._range_hub_names:
+                        await turn.aclose()
+                    elif get_time() < self._whole_file_end_time:
+                        raise _RangeIgnoredError
+                response = await stack.enter_async_context(link.channel.get_segment(download.id, part.start, part.stop))
+                if response.is_range_ignored:
+                    self._whole_file_end_time = get_time() + WHOLE_FILE_SECONDS
+                    self._range_hub_names.clear()
+                    raise _RangeIgnoredError
+                if part.stop - part.start < response.size:
+                    self._range_hub_names.add(link.name)
+            yield response
+
+    async def _receive_range(
+        self, download: SegmentDownload, link: HubLink, part: events.Range
+    ) -> tuple[Version, bytes]:
+        try:
+            async with self._open_range(download, link, part) as response:
+                expected_bytes, chunks = min(part.stop, response.size) - part.start, []
+                async with contextlib.aclosing(self._meter_chunks(download, link, response, part.id)) as metered:
+                    async for chunk in metered:
+                        chunks.append(chunk)
+                        if download.partial_bytes[part.id] > expected_bytes:
+                            break
+        except RangeNotSatisfiableError:  # This hub's file is shorter. Its first byte comes with the version.
+            async with link.channel.get_segment(download.id, 0, 1) as response:
+                expected_bytes, chunks = max(0, response.size - part.start), []
+        if len(data := b"".join(chunks)) != expected_bytes:
+            raise UnreachableError(f"Hub {link.name} sent {len(data)} bytes of a range of {expected_bytes}.")
+        return Version(f"etag {response.etag}", response.size), data
+
+    async def _download_whole_file(self, download: SegmentDownload, link: HubLink) -> None:
+        """Behind a proxy that ignores `Range`, nothing can be resumed, so nothing is suspended or hedged either."""
+        try:
+            async with (
+                link.channel.get_segment(download.id) as response,
+                download.destination.create_incoming(response.size) as incoming,
+                contextlib.aclosing(self._meter_chunks(download, link, response, -1)) as chunks,
+            ):
+                download.incoming, download.size = incoming, response.size
+                download.changed.notify()
+                await incoming.receive(chunks)
+                await download.destination.publish(incoming)
+        except InvalidRequestError as error:
+            self._report_damage(download, link)
+            raise download.errors[link.name] from error
+        finally:
+            download.incoming = None
+            download.partial_bytes.clear()
+
+    async def _meter_chunks(
+        self, download: SegmentDownload, link: HubLink, response: Download, range_id: int
+    ) -> AsyncGenerator[Chunk, None]:
+        if not download.transferred_bytes:
+            download.sample = download.sample or ProgressDeadline(self._throughput, link, download.size)
+        async with self.meter.measure_transfer():
+            async for chunk in response.chunks:
+                download.transferred_bytes += len(chunk)
+                download.partial_bytes[range_id] = download.partial_bytes.get(range_id, 0) + len(chunk)
+                self.meter.record_bytes(len(chunk))
+                if download.sample:
+                    download.sample.record_progress(len(chunk))
+                yield chunk
+                await self.record_downloaded_bytes(len(chunk))
+
+
+def _count_queued_bytes(download: SegmentDownload) -> int:
+    return sum(len(step[1]) for step in download.steps if not isinstance(step, Exception))
+
+
+def _classify_error(error: ReplayHubError) -> Failure:
+    if isinstance(error, OverloadedError):
+        return Failure.BUSY
+    return Failure.INTERRUPTED if isinstance(error, UnreachableError) else Failure.PERMANENT

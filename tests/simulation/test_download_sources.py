@@ -1,0 +1,81 @@
+"""The choice of hubs for a download, in simulated time."""
+
+import asyncio
+
+import pytest
+
+from replayhub.concurrency import RateLimiter, get_time
+from replayhub.node.placement import Placement
+from replayhub.site.site import RECENT_SEGMENT_SECONDS
+from replayhub.transfer.flow_control import BLOCK_BYTES
+from tests.harness.scripted_world import list_segment_ids, run_script
+from tests.simulation.test_transfers import SIZE, FakeHub, FakeSite, run_simulated
+
+
+def create_site(*megabytes_per_second):
+    site = FakeSite(1000)
+    site.hubs = [FakeHub(f"hub-{index}", RateLimiter(rate * 1e6)) for index, rate in enumerate(megabytes_per_second)]
+    return site
+
+
+async def download_segments(site, segment_count, concurrency):
+    indexes = iter(range(segment_count))
+
+    async def run_worker():
+        for _ in indexes:
+            await site.download_segment()
+
+    await asyncio.gather(*(run_worker() for _ in range(concurrency)))
+
+
+@run_simulated
+async def test_best_hub_serves_everything_without_a_backlog():
+    site = create_site(100, 1000, 1000)
+    await download_segments(site, 20, concurrency=2)
+    assert [hub.transferred_bytes for hub in site.hubs] == [20 * SIZE, 0, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="It takes 37 s: each download waits for its last ranges from the slow hubs.")
+@run_simulated
+async def test_backlog_moves_to_the_fastest_alternative():
+    site = create_site(10, 5, 100)
+    await download_segments(site, 200, concurrency=3)
+    assert get_time() == pytest.approx(200 * SIZE / 110e6, rel=0.2)
+    assert site.get_transferred_bytes() < 1.01 * 200 * SIZE
+
+
+@run_simulated
+async def test_standby_hub_gets_ranges_only_when_the_others_fail():
+    site = create_site(10, 100)
+    site.standby_names = frozenset(["hub-1"])
+    await download_segments(site, 4, concurrency=4)
+    assert site.hubs[1].transferred_bytes == 0
+    site.hubs[0].fault = "frozen"
+    await asyncio.wait_for(site.download_segment(), 2)
+
+
+@pytest.mark.parametrize("other_size", [100_000, SIZE - 1, SIZE + 100_000])
+@run_simulated
+async def test_ranges_of_different_stored_files_are_not_combined(other_size):
+    """The first hub's file is not even valid, so a download that used any of its bytes would report a mismatch."""
+    site = create_site(10, 100)
+    site.hubs[0].data, site.hubs[0].etag, site.hubs[0].fault = bytes(other_size), "other", "frozen"
+    site.expected_size = other_size
+    await site.download_segment()
+    assert site.hubs[1].requests == []
+    assert site.hubs[1].transferred_bytes <= SIZE + BLOCK_BYTES
+
+
+def test_site_diverts_a_recent_segment_to_any_hub_and_an_old_one_only_to_its_homes():
+    async def script(world):
+        upload, site = world.create_upload(1), world.sites[0].node
+        await world.create_channel(world.sites[1]).put_segment(upload, world.read_chunks(upload))
+        await site.catalog.changed.wait_until(lambda: upload.id in list_segment_ids(world.sites[0]))
+        await site.links.changed.wait_until(lambda: len(site.links.list_reachable()) == 5)
+        names = [link.name for link in site.list_sources(upload.id)]
+        homes = Placement.from_settings(site.catalog.settings).select_homes(upload.id)
+        assert (len(names), site.list_standby_names(upload.id)) == (5, set())
+        await asyncio.sleep(RECENT_SEGMENT_SECONDS + 1)
+        assert set(names) - site.list_standby_names(upload.id) == {names[0], *homes}
+
+    run_script(script, hub_count=5)
