@@ -9,8 +9,8 @@ import msgspec
 from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.concurrency import cancel_tasks
 from replayhub.errors import ReplayHubError, UnreachableError
-from replayhub.transport.application import parse_range
 from replayhub.transport.messages.base import ErrorResponse, get_response_type
+from replayhub.transport.segment_sender import parse_range
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
 from tests.simulation.loop import current_process
 from tests.simulation.scale import PRODUCTION_BLOCK_BYTES

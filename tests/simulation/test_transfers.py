@@ -24,8 +24,8 @@ from replayhub.site.delivery.prefetch import Prefetcher
 from replayhub.site.delivery.prefetch_queue import Job
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
-from replayhub.transport.application import parse_range
 from replayhub.transport.messages.base import Upload
+from replayhub.transport.segment_sender import parse_range
 from replayhub.transport.service import Download
 from tests.harness.coroutines import run_simulated
 from tests.harness.scripted_world import run_script

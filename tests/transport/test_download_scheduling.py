@@ -13,6 +13,7 @@ from replayhub.errors import OverloadedError, UnreachableError
 from replayhub.hub.transfer.cache_fill import CacheFiller
 from replayhub.hub.transfer.congestion_control import DownloadRateController
 from replayhub.store.chunks import READ_CHUNK_BYTES
+from replayhub.transfer.flow_control import RANGE_BYTES
 from replayhub.transport.chunk_scheduler import (
     CONGESTED_DOWNLOAD_COUNT,
     CONTENTION_HOLD_SECONDS,
@@ -36,6 +37,7 @@ class ModelHub:
         self.scheduler = ChunkScheduler(lambda: download_count, generator or Mock(uniform=lambda *_: 1))
         self.link_rate = link_rate
         self.sent_bytes = Counter()
+        self.native_count = 0
         self.delays = []  # As probes observed them.
         self._idle_time = 0.0
         self.tasks = [asyncio.create_task(self.scheduler.grant_turns())]
@@ -49,11 +51,37 @@ class ModelHub:
             while True:
                 source = self.scheduler.schedule_download(client, SegmentSource(segment_bytes, read_chunks))
                 async for chunk in source.read_chunks(0, segment_bytes):
-                    self.sent_bytes[client] += len(chunk)
-                    self._idle_time = max(self._idle_time, get_time()) + len(chunk) / self.link_rate
+                    self._send_bytes(client, len(chunk))
                     await asyncio.sleep(write_seconds)
 
         self.tasks += [asyncio.create_task(download_forever(client)) for client in clients]
+
+    def start_range_downloads(self, clients):
+        """Send each range at once if the scheduler locates it, and otherwise in chunks."""
+
+        async def read_chunks(start, stop):
+            for _ in range(start, stop, len(PAYLOAD)):
+                yield PAYLOAD
+
+        async def locate_range(_start, _stop):
+            return "path"
+
+        async def download_forever(client):
+            while True:
+                source = SegmentSource(RANGE_BYTES, read_chunks, locate_range=locate_range)
+                source = self.scheduler.schedule_download(client, source)
+                if await source.locate_range(0, RANGE_BYTES):
+                    self.native_count += 1
+                    self._send_bytes(client, RANGE_BYTES)
+                else:
+                    async for chunk in source.read_chunks(0, RANGE_BYTES):
+                        self._send_bytes(client, len(chunk))
+
+        self.tasks += [asyncio.create_task(download_forever(client)) for client in clients]
+
+    def _send_bytes(self, client, byte_count):
+        self.sent_bytes[client] += byte_count
+        self._idle_time = max(self._idle_time, get_time()) + byte_count / self.link_rate
 
     def start_controller(self, round_trip_seconds):
         """Return the peers. One whose `round_trip_seconds` is None refuses connections."""
@@ -259,3 +287,28 @@ async def test_random_costs_cancel_out_among_20_clients_with_stalled_cancelled_a
     await hub.measure_rate(200)
     expected = dict.fromkeys(clients, 10 * INITIAL_BYTES_PER_SECOND)
     assert dict(hub.sent_bytes) == pytest.approx(expected, rel=0.015)
+
+
+@run_simulated
+async def test_native_ranges_and_streams_share_the_paced_rate_equally():
+    hub = ModelHub()
+    hub.scheduler.bytes_per_second = 600e6
+    hub.start_range_downloads(["parallel"] * 8 + ["single"])
+    hub.start_downloads(["streamed"])
+    assert await hub.measure_rate(3, warm_up_seconds=1) == pytest.approx(600e6, rel=0.01)
+    assert dict(hub.sent_bytes) == pytest.approx(dict.fromkeys(["parallel", "single", "streamed"], 600e6), rel=0.03)
+    assert hub.native_count > 1200e6 / RANGE_BYTES
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.06])
+@run_simulated
+async def test_ranges_are_native_only_on_a_link_whose_queue_they_keep_short(round_trip_seconds):
+    hub = ModelHub()
+    hub.start_controller(round_trip_seconds)
+    hub.start_range_downloads("abcdefgh")
+    for hub.link_rate, is_native in ((12e6, False), (600e6, True), (125e6, False)):
+        await asyncio.sleep(15)
+        hub.native_count = 0
+        assert await hub.measure_rate(4) == pytest.approx(hub.link_rate, rel=0.1)
+        assert max(hub.delays) < max(0.02, 5e6 / hub.link_rate)
+        assert bool(hub.native_count) == is_native

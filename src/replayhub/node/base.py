@@ -29,7 +29,7 @@ from replayhub.node.range_downloader import RangeDownloader
 from replayhub.node.rollback_check import RollbackCheck
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.cache import FREE_SPACE_CHECK_INTERVAL_SECONDS, SegmentCache
-from replayhub.store.chunks import create_chunk_reader
+from replayhub.store.chunks import create_chunk_reader, create_range_locator
 from replayhub.store.files import SegmentFiles
 from replayhub.store.volume import DiskError
 from replayhub.transport.admission import AdmissionPool
@@ -224,7 +224,8 @@ class Node(abc.ABC):
         if file is None:
             raise NotFoundError(f"{self.name} does not hold segment {segment_id}.")
         with contextlib.closing(file):
-            yield SegmentSource(file.size, create_chunk_reader(file, self.environment.run_blocking))
+            read_chunks = create_chunk_reader(file, self.environment.run_blocking)
+            yield SegmentSource(file.size, read_chunks, locate_range=create_range_locator(file))
 
     def list_segments(self, request: ListSegments) -> SegmentPage:
         generation, position = parse_page_token(request.page_token or f"{self.disk.generation}:0")

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 
 from replayhub.concurrency import BlockingRunner
 from replayhub.store.blocks import BLOCK_BYTES
@@ -12,6 +12,7 @@ READ_CHUNK_BYTES = 256 * 1024
 UPLOAD_CHUNK_BYTES = BLOCK_BYTES  # Each costs a round trip between the event loop and the HTTP client's threads.
 
 ChunkReader = Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
+RangeLocator = Callable[[int, int], Awaitable[str | None]]  # Returns the path of a file that has the range in memory.
 
 
 def read_chunk(file: ReadableFile, offset: int, length: int) -> Chunk:
@@ -33,6 +34,13 @@ def create_chunk_reader(
             yield chunk
 
     return read_chunks
+
+
+def create_range_locator(file: ReadableFile) -> RangeLocator:
+    async def locate_range(start: int, stop: int) -> str | None:
+        return file.get_cached_path(start, stop)
+
+    return locate_range
 
 
 async def read_range(read_chunks: ChunkReader, start: int, stop: int) -> bytes:

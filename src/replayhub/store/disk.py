@@ -8,7 +8,7 @@ import mmap
 import os
 import shutil
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Self
 
@@ -16,6 +16,7 @@ from replayhub.errors import StorageFullError
 from replayhub.names import is_segment_id
 from replayhub.store.blocks import BLOCK_BYTES, allocate_block, slice_block
 from replayhub.store.files import CATALOG_RESERVE_BYTES
+from replayhub.store.page_cache import is_range_cached
 from replayhub.store.volume import QUARANTINE, Chunk, DiskError, FileStatus
 
 logger = logging.getLogger(__name__)
@@ -54,9 +55,11 @@ def open_direct(path: str | Path, flags: int) -> int:
 
 
 class DiskFile:
-    def __init__(self, file: io.FileIO) -> None:
+    def __init__(self, file: io.FileIO, get_path: Callable[[], str | None] = lambda: None) -> None:
         self._file = file
-        self.size = os.fstat(file.fileno()).st_size
+        self._get_path = get_path
+        self._status = os.fstat(file.fileno())
+        self.size = self._status.st_size
         # Linux would read ahead in the caller of `read_cached`, which is the event loop. `read` does it instead.
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
 
@@ -72,6 +75,15 @@ class DiskFile:
         except (OSError, AttributeError):  # Builds for an old C library, such as conda's, lack `os.RWF_NOWAIT`.
             return None
         return buffer
+
+    def get_cached_path(self, start: int, stop: int) -> str | None:
+        # Never /proc/self/fd/N: by the time that it is opened, N may belong to another file, such as the TLS key.
+        path = self._get_path()
+        with contextlib.suppress(OSError):
+            is_same_file = path and os.path.samestat(os.stat(path), self._status)  # noqa: PTH116 - runs for each range.
+            if is_same_file and is_range_cached(self._file.fileno(), start, stop):
+                return path
+        return None
 
     @translate_os_errors()
     def drop_cached_pages(self) -> None:
@@ -193,8 +205,9 @@ class DiskVolume:
 
     @translate_os_errors()
     def open_file(self, segment_id: str) -> DiskFile | None:
+        path = self.get_path(segment_id)
         try:
-            return DiskFile(io.FileIO(self.get_path(segment_id)))
+            return DiskFile(io.FileIO(path), lambda: path)
         except FileNotFoundError:
             return None
 

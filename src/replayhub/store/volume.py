@@ -34,6 +34,9 @@ class ReadableFile(Protocol):
     def read_cached(self, offset: int, length: int) -> Chunk | None:
         """Return up to `length` bytes if that needs no disk access."""
 
+    def get_cached_path(self, start: int, stop: int) -> str | None:
+        """Return the file's path, if it still has one and a read of the range needs no disk access."""
+
     def drop_cached_pages(self) -> None:
         """Evict the file from the page cache, which ext4 with `data=journal` reads in spite of O_DIRECT."""
 

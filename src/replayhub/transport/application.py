@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import re
 import urllib.parse
 from collections.abc import AsyncIterator, Iterator
 from typing import Any, Protocol
@@ -17,20 +16,18 @@ from replayhub.errors import (
     AuthenticationError,
     InvalidRequestError,
     NotFoundError,
-    RangeNotSatisfiableError,
     ReplayHubError,
     UnavailableError,
 )
 from replayhub.names import validate_segment_id
 from replayhub.store.volume import Chunk
-from replayhub.transport.body_length import create_length_headers, parse_body_length
+from replayhub.transport.body_length import parse_body_length
 from replayhub.transport.connection_limits import ConnectionLimiter
 from replayhub.transport.exchange import Exchange
 from replayhub.transport.messages.base import (
     API_PREFIX,
     REPLICAS_PATH,
     SEGMENTS_PATH,
-    STORED_FORM_QUERY,
     Upload,
     get_request_path,
 )
@@ -38,22 +35,10 @@ from replayhub.transport.messages.replication import MAX_REPORT_BYTES, StoreSite
 from replayhub.transport.refusal_log import RefusalLog
 from replayhub.transport.release import RELEASE, check_caller_release
 from replayhub.transport.request_limits import MAX_MESSAGE_BYTES, RequestLimiter
+from replayhub.transport.segment_sender import SegmentSender
 from replayhub.transport.service import Service
 
 logger = logging.getLogger(__name__)
-
-
-def parse_range(header: str | None, size: int) -> tuple[int, int] | None:
-    """Return the start and exclusive stop of a single byte range. Other forms are ignored, as RFC 9110 allows."""
-    match = re.fullmatch(r"bytes=([0-9]{0,18})-([0-9]{0,18})", header or "")
-    if not match or not any(match.groups()):
-        return None
-    first, last = match.groups()
-    start = int(first) if first else max(0, size - int(last))
-    stop = min(size, int(last) + 1) if first and last else size
-    if start >= stop:
-        raise RangeNotSatisfiableError(f"The range {header} is outside the segment's {size} bytes.")
-    return start, stop
 
 
 class Metrics(Protocol):
@@ -66,6 +51,7 @@ class Application:
     def __init__(self, service: Service, metrics: Metrics) -> None:
         self.connections = ConnectionLimiter()
         self._metrics = metrics
+        self._sender = SegmentSender(service, self.connections)
         self._limiter = RequestLimiter()
         self._refusal_log = RefusalLog()
         self._service = service
@@ -170,7 +156,7 @@ class Application:
         elif method == "GET" and path.startswith(SEGMENTS_PATH):
             exchange.route = "download"
             with self._track_transfer():
-                await self._send_segment(exchange, validate_segment_id(path.removeprefix(SEGMENTS_PATH)))
+                await self._sender.send_segment(exchange, validate_segment_id(path.removeprefix(SEGMENTS_PATH)))
         elif method == "PUT" and path.startswith((SEGMENTS_PATH, REPLICAS_PATH)):
             exchange.route = "upload" if path.startswith(SEGMENTS_PATH) else "second-copy"
             with self._track_transfer():
@@ -202,24 +188,3 @@ class Application:
             principal.require_role("operator")
         chunks = self._read_authenticated_chunks(exchange)
         exchange.send_message(await self._service.put_segment(principal, upload, chunks))
-
-    async def _send_segment(self, exchange: Exchange, segment_id: str) -> None:
-        token, as_stored = exchange.get_token(), exchange.scope.query_string == STORED_FORM_QUERY
-        principal = self._service.authenticate(token)
-        async with self._service.open_segment(principal, segment_id, as_stored=as_stored) as source:
-            byte_range = parse_range(exchange.scope.headers.get("range"), source.size)
-            start, stop = byte_range or (0, source.size)
-            headers = [
-                *create_length_headers(stop - start),
-                ("etag", f'"{source.etag}"'),
-                ("content-type", "application/octet-stream"),
-                ("accept-ranges", "bytes"),
-                ("cache-control", "no-store"),
-            ]
-            if byte_range:
-                headers.append(("content-range", f"bytes {start}-{stop - 1}/{source.size}"))
-            exchange.start_stream(206 if byte_range else 200, headers)
-            async with contextlib.aclosing(source.read_chunks(start, stop)) as chunks:
-                async for chunk in chunks:
-                    self._service.authenticate(token)  # A revocation also ends transfers that are in progress.
-                    await exchange.send_chunk(chunk)

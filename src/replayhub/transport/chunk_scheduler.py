@@ -61,15 +61,26 @@ class ChunkScheduler:
     def schedule_download(self, client: str, source: SegmentSource) -> SegmentSource:
         async def read_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             cost_factor = self._generator.uniform(*COST_FACTOR_RANGE)
-            granted_stop = start + await self._wait_for_turn(client, stop - start, cost_factor)
+            granted_stop = start + await self._wait_for_chunk_turn(client, stop - start, cost_factor)
             async for chunk in source.read_chunks(start, stop):
                 yield chunk
                 start += len(chunk)
                 while granted_stop <= start < stop:
-                    granted_stop += await self._wait_for_turn(client, stop - granted_stop, cost_factor)
+                    granted_stop += await self._wait_for_chunk_turn(client, stop - granted_stop, cost_factor)
+
+        async def locate_range(start: int, stop: int) -> str | None:
+            path = await source.locate_range(start, stop)
+            if path is None or not self._is_contended():
+                return path
+            # A located range is sent all at once, in one turn. At a rate that would make this a longer burst than any
+            # other, it is streamed in chunks instead, which at such a rate costs the event loop little.
+            if stop - start > self.bytes_per_second * MAX_BURST_SECONDS:
+                return None
+            await self._wait_for_turn(client, stop - start, self._generator.uniform(*COST_FACTOR_RANGE))
+            return await source.locate_range(start, stop)  # The file's name or pages may have changed meanwhile.
 
         self._start_times.append(get_time())
-        return source._replace(read_chunks=read_chunks)
+        return source._replace(read_chunks=read_chunks, locate_range=locate_range)
 
     @contextlib.contextmanager
     def prioritize_upload(self) -> Iterator[None]:
@@ -93,19 +104,22 @@ class ChunkScheduler:
             self._contention_end_time = get_time() + CONTENTION_HOLD_SECONDS
         return get_time() < self._contention_end_time
 
-    async def _wait_for_turn(self, client: str, remaining_bytes: int, cost_factor: float) -> int:
+    async def _wait_for_chunk_turn(self, client: str, remaining_bytes: int, cost_factor: float) -> int:
         """Return how many bytes the download may send."""
         byte_count = min(READ_CHUNK_BYTES, remaining_bytes)
         if self._is_contended():
-            if client not in self._queues:
-                # A client that waited for a disk or a peer catches up, but one that was idle cannot exclude the others.
-                served_bytes = max(self._served_bytes.get(client, 0), self._fair_share_bytes - MAX_CREDIT_BYTES)
-                heapq.heappush(self._ranking, (served_bytes, client))
-            turn = _Turn(byte_count, round(byte_count * cost_factor), asyncio.get_running_loop().create_future())
-            self._queues.setdefault(client, deque()).append(turn)
-            self._queued.notify()
-            await turn.granted
+            await self._wait_for_turn(client, byte_count, cost_factor)
         return byte_count
+
+    async def _wait_for_turn(self, client: str, byte_count: int, cost_factor: float) -> None:
+        if client not in self._queues:
+            # A client that waited for a disk or a peer catches up, but one that was idle cannot exclude the others.
+            served_bytes = max(self._served_bytes.get(client, 0), self._fair_share_bytes - MAX_CREDIT_BYTES)
+            heapq.heappush(self._ranking, (served_bytes, client))
+        turn = _Turn(byte_count, round(byte_count * cost_factor), asyncio.get_running_loop().create_future())
+        self._queues.setdefault(client, deque()).append(turn)
+        self._queued.notify()
+        await turn.granted
 
     async def grant_turns(self) -> NoReturn:
         due_time = 0.0

@@ -231,17 +231,25 @@ class HttpsChannel:
 
     @contextlib.asynccontextmanager
     async def get_segment(self, segment_id: str, start: int = 0, stop: int | None = None) -> AsyncIterator[Download]:
-        builder = self._build_request("GET", f"{SEGMENTS_PATH}{segment_id}?{STORED_FORM_QUERY}")
         is_fast = self._download_meter.min_bytes_per_second > DOWNLOAD_CHUNK_BYTES  # False after a timeout.
         chunk_bytes = DOWNLOAD_CHUNK_BYTES if is_fast else MIN_DOWNLOAD_CHUNK_BYTES
-        builder = builder.streamed_read_buffer_limit(chunk_bytes)
-        if has_range := bool(start or stop):
-            builder = builder.header("range", f"bytes={start}-{stop - 1 if stop else ''}")
+        has_range = bool(start or stop)
+
+        async def open_download(stack: contextlib.AsyncExitStack) -> Response:
+            builder = self._build_request("GET", f"{SEGMENTS_PATH}{segment_id}?{STORED_FORM_QUERY}")
+            builder = builder.streamed_read_buffer_limit(chunk_bytes)
+            if has_range:
+                builder = builder.header("range", f"bytes={start}-{stop - 1 if stop else ''}")
+            with self._response_timeout.measure_delay() as timeout_seconds:
+                opening = self._open_response(builder, SEGMENTS_PATH, timeout_seconds, MAX_DOWNLOAD_SECONDS)
+                return await stack.enter_async_context(opening)
+
         with self._download_meter.measure_transfer() as transfer:
             async with contextlib.AsyncExitStack() as stack:
-                with self._response_timeout.measure_delay() as timeout_seconds:
-                    opening = self._open_response(builder, SEGMENTS_PATH, timeout_seconds, MAX_DOWNLOAD_SECONDS)
-                    response = await stack.enter_async_context(opening)
+                response = await open_download(stack)
+                if response.status == 404 and response.get_header("content-type") != MSGPACK_TYPE:
+                    await stack.aclose()  # The hub renamed or deleted the file just before its server opened it.
+                    response = await open_download(stack)
                 is_partial = has_range and response.status == 206
                 if response.status != 200 and not is_partial:
                     body = await self._read_body(response, INACTIVITY_TIMEOUT_SECONDS)

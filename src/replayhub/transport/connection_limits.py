@@ -12,7 +12,7 @@ import os
 import resource
 import select
 import socket
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NoReturn
@@ -24,6 +24,7 @@ from replayhub.transport.descriptors import (
     discard_queued_connections,
     get_remote_address,
     has_free_descriptor_below,
+    has_queued_output,
     list_descriptors,
     set_paused,
     wait_until_readable,
@@ -33,6 +34,8 @@ logger = logging.getLogger(__name__)
 
 MAX_CONNECTION_COUNT = 8192
 ANONYMOUS_FRACTION = 1 / 8
+NATIVE_RESPONSE_FRACTION = 1 / 8  # Of the connections. Each unread response holds a descriptor and about 0.5 MB.
+MAX_CLIENT_NATIVE_RESPONSE_COUNT = 32  # Twice the requests that a node sends to one peer at a time.
 ANONYMOUS_TIMEOUT_SECONDS = 30.0
 SCAN_INTERVAL_SECONDS = 5.0
 PROBE_INTERVAL_SECONDS = 0.02
@@ -70,6 +73,11 @@ class ConnectionLimiter:
         self._next_log_time = 0.0
         self._listeners = select.epoll()  # Readable while a connection waits to be accepted.
         self._listener_descriptors: list[int] = []
+        self._max_count = MAX_CONNECTION_COUNT
+        # The client's name by remote address, for each connection whose native response may be unfinished. HTTP/1.1
+        # sends one response at a time, so a connection counts once.
+        self._native_responses: dict[str, str] = {}
+        self._native_counts: Counter[str] = Counter()  # The values of `_native_responses`.
 
     def is_anonymous(self, address: str) -> bool:
         connection = self._connections.get(address)
@@ -78,12 +86,22 @@ class ConnectionLimiter:
     def record_request(self, address: str, client_name: str | None) -> None:
         self._connections[address] = Connection(get_time(), client_name)
 
+    def may_send_natively(self, client_name: str) -> bool:
+        """If not, the caller streams the response, which holds an admission slot until its end (R18)."""
+        has_room = len(self._native_responses) < self._max_count * NATIVE_RESPONSE_FRACTION
+        return has_room and self._native_counts[client_name] < MAX_CLIENT_NATIVE_RESPONSE_COUNT
+
+    def record_native_response(self, address: str, client_name: str) -> None:
+        if address not in self._native_responses:
+            self._native_responses[address] = client_name
+            self._native_counts[client_name] += 1
+
     async def enforce_limits(self, port: int) -> NoReturn:
         """Scan periodically, and early if descriptors are being allocated quickly."""
         with contextlib.closing(DescriptorReserve()) as reserve:
             while True:
                 descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-                max_count = min(MAX_CONNECTION_COUNT, descriptor_limit // 2)
+                self._max_count = max_count = min(MAX_CONNECTION_COUNT, descriptor_limit // 2)
                 try:
                     descriptors = list_descriptors()
                 except OSError:
@@ -132,6 +150,7 @@ class ConnectionLimiter:
     def _scan_sockets(self, descriptors: Sequence[int], port: int, *, is_paused: bool) -> dict[str, int]:
         """Pause or resume the listeners, and return the descriptor of each connection."""
         accepted: dict[str, int] = {}
+        unfinished_responses: dict[str, str] = {}
         self._retained_count, self._listener_descriptors = len(descriptors), []
         for borrowed in borrow_sockets(descriptors, port):
             self._retained_count -= 1
@@ -145,6 +164,10 @@ class ConnectionLimiter:
                 if address not in self._connections:
                     self._connections[address] = Connection(get_time())
                     set_paused(borrowed, is_paused=False)
+                # Granian writes while the socket accepts bytes, so a response that its client delays has a queue.
+                if address in self._native_responses and has_queued_output(borrowed):
+                    unfinished_responses[address] = self._native_responses[address]
+        self._native_responses, self._native_counts = unfinished_responses, Counter(unfinished_responses.values())
         self._connections = {address: value for address, value in self._connections.items() if address in accepted}
         return accepted
 

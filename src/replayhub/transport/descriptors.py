@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import socket
+import termios
 from collections.abc import Iterable, Iterator
 
 from replayhub.concurrency import Signal
@@ -80,6 +82,11 @@ def get_remote_address(connection: socket.socket) -> str:
     if not ipv6_fields:
         return f"{host}:{port}"
     return f"[{host}%{ipv6_fields[1]}]:{port}" if ipv6_fields[1] else f"[{host}]:{port}"
+
+
+def has_queued_output(connection: socket.socket) -> bool:
+    """Return whether the send buffer has bytes that the peer has not acknowledged."""
+    return any(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)))
 
 
 def set_paused(target: socket.socket, *, is_paused: bool) -> None:

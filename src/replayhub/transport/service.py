@@ -7,6 +7,7 @@ from typing import Any, NamedTuple, Protocol
 
 from replayhub.catalog.settings import Role
 from replayhub.errors import PermissionDeniedError
+from replayhub.store.chunks import RangeLocator
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 
@@ -33,10 +34,15 @@ class Route:
     needs_readiness: bool = True
 
 
+async def _locate_no_range(_start: int, _stop: int) -> None:
+    return None
+
+
 class SegmentSource(NamedTuple):
     size: int
     read_chunks: Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
     etag: str = ""  # The hash of these bytes: the checksum of a compressed file, or else the segment's ID.
+    locate_range: RangeLocator = _locate_no_range  # If it returns a path, send from that, and call no `read_chunks`.
 
 
 class Service(Protocol):

@@ -1,0 +1,89 @@
+"""Answers a request for a segment or a range: natively, from Granian's threads, or by streaming it from the event loop.
+
+A native response reports neither its end nor an error, so it is used only where nothing depends on either
+(journal/native-sending.md).
+"""
+
+import contextlib
+import re
+
+from replayhub.errors import RangeNotSatisfiableError
+from replayhub.store.chunks import READ_CHUNK_BYTES
+from replayhub.transport.body_length import create_length_headers
+from replayhub.transport.connection_limits import ConnectionLimiter
+from replayhub.transport.exchange import Exchange, Headers
+from replayhub.transport.messages.base import STORED_FORM_QUERY
+from replayhub.transport.service import SegmentSource, Service
+
+MAX_NATIVE_BYTES = 4 * 1024 * 1024  # The default limit of a socket's send buffer in Linux.
+
+
+def parse_range(header: str | None, size: int) -> tuple[int, int] | None:
+    """Return the start and exclusive stop of a single byte range. Other forms are ignored, as RFC 9110 allows."""
+    match = re.fullmatch(r"bytes=([0-9]{0,18})-([0-9]{0,18})", header or "")
+    if not match or not any(match.groups()):
+        return None
+    first, last = match.groups()
+    start = int(first) if first else max(0, size - int(last))
+    stop = min(size, int(last) + 1) if first and last else size
+    if start >= stop:
+        raise RangeNotSatisfiableError(f"The range {header} is outside the segment's {size} bytes.")
+    return start, stop
+
+
+def _create_headers(source: SegmentSource, start: int, stop: int, *, is_partial: bool) -> Headers:
+    headers = [
+        *create_length_headers(stop - start),
+        ("etag", f'"{source.etag}"'),
+        ("content-type", "application/octet-stream"),
+        ("accept-ranges", "bytes"),
+        ("cache-control", "no-store"),
+    ]
+    if is_partial:
+        headers.append(("content-range", f"bytes {start}-{stop - 1}/{source.size}"))
+    return headers
+
+
+class SegmentSender:
+    def __init__(self, service: Service, connections: ConnectionLimiter) -> None:
+        self._service = service
+        self._connections = connections
+
+    async def send_segment(self, exchange: Exchange, segment_id: str) -> None:
+        token, as_stored = exchange.get_token(), exchange.scope.query_string == STORED_FORM_QUERY
+        principal = self._service.authenticate(token)
+        async with self._service.open_segment(principal, segment_id, as_stored=as_stored) as source:
+            byte_range = parse_range(exchange.scope.headers.get("range"), source.size)
+            start, stop = byte_range or (0, source.size)
+            status = 206 if byte_range else 200
+            headers = _create_headers(source, start, stop, is_partial=bool(byte_range))
+            if as_stored and (path := await self._locate_native_range(principal.name, source, start, stop)):
+                self._service.authenticate(token)  # It may have been revoked while the range waited for its turn.
+                self._connections.record_native_response(exchange.scope.client, principal.name)
+                exchange.send_file_range(status, headers, path, start, stop)
+                return
+            exchange.start_stream(status, headers)
+            async with contextlib.aclosing(source.read_chunks(start, stop)) as chunks:
+                async for chunk in chunks:
+                    self._service.authenticate(token)  # A revocation also ends transfers that are in progress.
+                    await exchange.send_chunk(chunk)
+
+    async def _locate_native_range(self, client_name: str, source: SegmentSource, start: int, stop: int) -> str | None:
+        """Return the path from which Granian may send a range of a stored file, or None if it must be streamed.
+
+        - Revocation: nothing stops a native response, but it has no more bytes than a streamed one can leave in the
+          socket's buffer, where nothing stops them either.
+        - Admission (R18): the slot is free before the bytes are sent, so `ConnectionLimiter` bounds what they occupy.
+        - Read errors: a source locates only bytes in the page cache. Others are streamed, which loads them or raises
+          DiskError. If a page is evicted and then fails, the response is shorter than its Content-Length, and the
+          next request for that page is streamed.
+        - R7: the path is opened later. If another stored file of the segment has replaced it by then, the receiver's
+          hash fails, as after damage. A client of the decoded form may not hash a range, and so gets no native one.
+        - R8: the prune check at the request's start is the same. If a prune or an eviction deletes the file first,
+          Granian answers with a 404 that has no error body, and the client repeats its request.
+        - Draining: a stopping server finishes its responses in progress, for up to SHUTDOWN_TIMEOUT_SECONDS.
+        """
+        # For one chunk, Granian's hand-offs between threads cost more than the event loop's copy.
+        if READ_CHUNK_BYTES < stop - start <= MAX_NATIVE_BYTES and self._connections.may_send_natively(client_name):
+            return await source.locate_range(start, stop)
+        return None
