@@ -115,6 +115,7 @@ class DiskTemporaryFile(DiskFile):
         os.fchmod(descriptor, 0o640)  # Agents in the site's group map the file.
         self._volume = volume
         self._temporary_path: Path | None = Path(path)
+        self._latest_path = path
         self._descriptor_path = f"/proc/self/fd/{descriptor}"  # Unlike `path`, it is valid during and after `publish`.
         try:
             self._direct_file = io.FileIO(path, "r+", opener=open_direct) if volume.is_durable else None
@@ -135,7 +136,7 @@ class DiskTemporaryFile(DiskFile):
     def duplicate(self) -> DiskFile:
         if self._volume.is_durable:  # A buffered read beside direct writes could leave stale pages in the page cache.
             return UncachedFile(io.FileIO(self._descriptor_path, opener=open_direct))
-        return DiskFile(io.FileIO(self._descriptor_path))
+        return DiskFile(io.FileIO(self._descriptor_path), lambda: self._latest_path)
 
     @translate_os_errors()
     def sync(self) -> None:
@@ -144,8 +145,8 @@ class DiskTemporaryFile(DiskFile):
     @translate_os_errors()
     def publish(self, segment_id: str) -> None:
         if self._temporary_path:
-            self._temporary_path.replace(self._volume.prepare_path(segment_id))
-            self._temporary_path = None
+            self._temporary_path.replace(path := self._volume.prepare_path(segment_id))
+            self._temporary_path, self._latest_path = None, path
 
     def close(self) -> None:
         if self._temporary_path:

@@ -10,10 +10,11 @@ from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BlockWriter, get_block_stop
-from replayhub.store.chunks import READ_CHUNK_BYTES, ChunkReader, create_chunk_reader
+from replayhub.store.chunks import READ_CHUNK_BYTES, ChunkReader, RangeLocator, create_chunk_reader
 from replayhub.store.volume import Chunk, TemporaryFile, Volume
 
 MAX_BATCH_SECONDS = 0.05  # On a slow link, followers do not wait for a full block.
+MAX_RANGE_WAIT_SECONDS = 1.0  # Nor for a whole range.
 
 
 class IncomingSegment:
@@ -41,6 +42,8 @@ class IncomingSegment:
         self._hashing: asyncio.Task[None] | None = None
         self._range_stops: dict[int, int] = {}  # By start: ranges that are written, and not hashed yet.
         self._is_hashing_ranges = True  # False after a mismatch, since it is unknown which bytes will be replaced.
+        self._is_completing = False  # The write of the last missing range has started.
+        self._is_written_in_ranges = False  # Then readable bytes are in the file. `receive` writes them later.
         self._readable_bytes = 0
         self._is_closed = False
         self._progress = Signal()
@@ -124,11 +127,12 @@ class IncomingSegment:
         Bytes are hashed in order: from memory if they are next, and otherwise from the file, once the gap is filled.
         """
         stop = start + len(data)
-        self._range_stops[start] = stop
+        self._range_stops[start], self._is_written_in_ranges = stop, True
         hashed_stop = self.received_bytes
         while self._is_hashing_ranges and hashed_stop in self._range_stops:
             hashed_stop = self._range_stops.pop(hashed_stop)
         is_next = hashed_stop > self.received_bytes
+        self._is_completing = hashed_stop == self.size
 
         def write_and_hash() -> None:
             self._file.write(start, data)
@@ -177,6 +181,23 @@ class IncomingSegment:
     @contextlib.contextmanager
     def open_follower(self, chunk_bytes: int = READ_CHUNK_BYTES) -> Iterator[ChunkReader]:
         """Read the bytes as they arrive. A follower does not slow the transfer, and may outlive it."""
+        with self.open_range_follower(chunk_bytes) as (follow_chunks, _):
+            yield follow_chunks
+
+    @contextlib.contextmanager
+    def open_range_follower(self, chunk_bytes: int = READ_CHUNK_BYTES) -> Iterator[tuple[ChunkReader, RangeLocator]]:
+        """Like `open_follower`, but also locate a range in the file, once all of it has arrived."""
+
+        async def locate_range(start: int, stop: int) -> str | None:
+            def has_stable_name() -> bool:  # A file is renamed soon after its last write.
+                return self._is_closed or (stop <= self._readable_bytes < self.size and not self._is_completing)
+
+            if not self._is_written_in_ranges:
+                return None
+            await self._progress.wait_until(has_stable_name, MAX_RANGE_WAIT_SECONDS)
+            # R7: as in `follow_chunks`, the last byte is readable only if the whole file is correct.
+            is_readable = stop <= self._readable_bytes and verifier is self._verifier
+            return file.get_cached_path(start, stop) if is_readable and has_stable_name() else None
 
         async def follow_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             while start < stop:
@@ -194,7 +215,7 @@ class IncomingSegment:
             raise UnavailableError(f"The transfer of segment {self.id} has ended.")
         with contextlib.closing(self._file.duplicate()) as file:
             read_from_file = create_chunk_reader(file, self._run_blocking, chunk_bytes)
-            yield follow_chunks
+            yield follow_chunks, locate_range
 
     async def publish(self) -> None:
         """Make the verified file visible. It may not survive a power loss."""
