@@ -209,6 +209,8 @@ class Node(abc.ABC):
             if segment_id not in self.cache:
                 raise
             file = None
+        if file is None and self.cache.is_ready(segment_id):  # Nothing is awaited, so the prune check still holds.
+            file = self.cache.files.open_servable_file(segment_id)
         if file is None:
             with self.cache.pin(segment_id):
                 if may_follow and (incoming := await self.fetcher.join_download(segment_id)):

@@ -52,9 +52,10 @@ class AdmissionPool:
         self._queues.setdefault(client, deque()).append(granted)
         self._grant_slots()
         try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._queue_timeout_seconds):
-                    await granted.wait()
+            if not granted.is_set():
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(self._queue_timeout_seconds):
+                        await granted.wait()
             if not granted.is_set():
                 raise self._create_refusal()
             yield

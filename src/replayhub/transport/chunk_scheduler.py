@@ -77,7 +77,7 @@ class ChunkScheduler:
             if stop - start > self.bytes_per_second * MAX_BURST_SECONDS:
                 return None
             await self._wait_for_turn(client, stop - start, self._generator.uniform(*COST_FACTOR_RANGE))
-            return await source.locate_range(start, stop)  # The file's name or pages may have changed meanwhile.
+            return await source.locate_range(start, stop)  # The file may have been renamed or deleted meanwhile.
 
         self._start_times.append(get_time())
         return source._replace(read_chunks=read_chunks, locate_range=locate_range)

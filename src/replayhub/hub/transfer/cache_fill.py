@@ -22,8 +22,8 @@ class CacheFiller:
 
     async def start_fill(self, client: str, segment_id: str) -> None:
         """Return once the segment is local or its fill has a slot. The slot is held until the fill ends."""
-        size = add.stored_size if (add := self._node.catalog.get_add(segment_id)) else 0
         if self._needs_fill(segment_id):
+            size = add.stored_size if (add := self._node.catalog.get_add(segment_id)) else 0
             async with contextlib.AsyncExitStack() as slot:
                 await slot.enter_async_context(self._pool.admit(client))
                 await self._fill_ended.wait_until(lambda: self._has_space_for(size) or not self._needs_fill(segment_id))
