@@ -106,6 +106,10 @@ class Exchange:
             headers.append(("www-authenticate", "Bearer"))
         self.send_message(ErrorResponse.from_exception(error), error.http_status, headers)
 
+    def send_body(self, status: int, headers: Headers, body: bytes) -> None:
+        self.streamed_bytes += len(body)
+        self._protocol.write_bytes(status, headers, body)
+
     def send_file_range(self, status: int, headers: Headers, path: str, start: int, stop: int) -> None:
         """Granian's threads open `path` and send the range after this call. They report neither its end nor errors."""
         self.streamed_bytes += stop - start  # Like a streamed chunk, the range counts when Granian accepts it.

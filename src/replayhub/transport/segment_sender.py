@@ -8,7 +8,7 @@ import contextlib
 import re
 
 from replayhub.errors import RangeNotSatisfiableError
-from replayhub.store.chunks import READ_CHUNK_BYTES
+from replayhub.store.chunks import READ_CHUNK_BYTES, read_range
 from replayhub.transport.body_length import create_length_headers
 from replayhub.transport.connection_limits import ConnectionLimiter
 from replayhub.transport.exchange import Exchange, Headers
@@ -57,16 +57,21 @@ class SegmentSender:
             start, stop = byte_range or (0, source.size)
             status = 206 if byte_range else 200
             headers = _create_headers(source, start, stop, is_partial=bool(byte_range))
-            if as_stored and (path := await self._locate_native_range(principal.name, source, start, stop)):
-                self._service.authenticate(token)  # It may have been revoked while the range waited for its turn.
+            # The token is checked again after each wait, because a revocation also ends transfers in progress.
+            if as_stored and stop - start <= READ_CHUNK_BYTES:  # One chunk needs no stream and no other thread.
+                body = await read_range(source.read_chunks, start, stop)
+                self._service.authenticate(token)
+                exchange.send_body(status, headers, body)
+            elif as_stored and (path := await self._locate_native_range(principal.name, source, start, stop)):
+                self._service.authenticate(token)
                 self._connections.record_native_response(exchange.scope.client, principal.name)
                 exchange.send_file_range(status, headers, path, start, stop)
-                return
-            exchange.start_stream(status, headers)
-            async with contextlib.aclosing(source.read_chunks(start, stop)) as chunks:
-                async for chunk in chunks:
-                    self._service.authenticate(token)  # A revocation also ends transfers that are in progress.
-                    await exchange.send_chunk(chunk)
+            else:
+                exchange.start_stream(status, headers)
+                async with contextlib.aclosing(source.read_chunks(start, stop)) as chunks:
+                    async for chunk in chunks:
+                        self._service.authenticate(token)
+                        await exchange.send_chunk(chunk)
 
     async def _locate_native_range(self, client_name: str, source: SegmentSource, start: int, stop: int) -> str | None:
         """Return the path from which Granian may send a range of a stored file, or None if it must be streamed.
@@ -83,7 +88,6 @@ class SegmentSender:
           Granian answers with a 404 that has no error body, and the client repeats its request.
         - Draining: a stopping server finishes its responses in progress, for up to SHUTDOWN_TIMEOUT_SECONDS.
         """
-        # For one chunk, Granian's hand-offs between threads cost more than the event loop's copy.
-        if READ_CHUNK_BYTES < stop - start <= MAX_NATIVE_BYTES and self._connections.may_send_natively(client_name):
+        if stop - start <= MAX_NATIVE_BYTES and self._connections.may_send_natively(client_name):
             return await source.locate_range(start, stop)
         return None
