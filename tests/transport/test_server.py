@@ -8,9 +8,8 @@ import os
 import resource
 import socket
 import ssl
-import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -148,17 +147,16 @@ def test_certificate_reload_starts_no_server_while_descriptors_are_scarce(node, 
 
 def exhaust_descriptors_during_reload(directory):
     node = StubNode(directory)
-    create_server = node.endpoint._create_server
+    start_server = node.endpoint._start_server
 
-    def create_server_with_few_descriptors(handler):
+    def start_server_with_few_descriptors(*arguments):
         resource.setrlimit(resource.RLIMIT_NOFILE, (len(list_descriptors()) + 1,) * 2)
-        return create_server(handler)
+        return start_server(*arguments)
 
     def use_node():
-        node.endpoint._create_server = create_server_with_few_descriptors
+        node.endpoint._start_server = start_server_with_few_descriptors
         with contextlib.suppress(OSError, ReplayHubError):
             node.reload_certificate()
-        time.sleep(10)  # The runtime starts in another thread, after the listener.
         os._exit(0)
 
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -178,7 +176,7 @@ def test_failed_certificate_reload_reports_the_served_certificate(node, monkeypa
     def use_node():
         served_pem = node.endpoint.certificate_pem
         node.pem_path.write_text(served_pem + "\n")
-        monkeypatch.setattr(server._Server, "serve", AsyncMock(side_effect=OSError("Cannot bind")))
+        monkeypatch.setattr(socket, "create_server", Mock(side_effect=OSError("Cannot bind")))
         with pytest.raises(ConfigurationError, match="Cannot bind"):
             node.reload_certificate()
         assert node.endpoint.certificate_pem == served_pem

@@ -17,7 +17,7 @@ class BodyReader:
 
     def __init__(self, protocol: Any, length: float) -> None:
         self.unread_bytes = length  # Infinite for a chunked body, until it ends.
-        self._reader = protocol.reader()._inner  # The embedded server's wrapper hides the callback interface.
+        self._reader = protocol.reader()._inner  # Granian's wrapper hides the callback interface.
         self._batches: asyncio.Queue[list[bytes]] = asyncio.Queue()  # An empty batch reports a read error.
         self._loop = asyncio.get_running_loop()
         self._abort_handles: list[Callable[[], None]] = []

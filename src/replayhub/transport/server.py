@@ -1,50 +1,77 @@
 """Serves an application over HTTPS.
 
-Granian runs TLS and HTTP framing in native threads that do not hold the GIL. An embedded Granian server has one such
-thread, so several servers share the port through SO_REUSEPORT. All of them call the application on this process's one
-event loop.
+Granian runs TLS and HTTP framing in native threads that do not hold the GIL, and calls the application on this
+process's one event loop.
 """
 
 import asyncio
 import contextlib
-import os
+import logging
 import resource
 import socket
 import ssl
 from collections.abc import AsyncIterator
 from pathlib import Path
-from typing import Any
 
-from granian.constants import HTTPModes, SSLProtocols
+from granian._granian import RSGIWorker, WorkerSignal
 from granian.http import HTTP1Settings
-from granian.net import SocketSpec  # type: ignore[attr-defined]
-from granian.server.embed.asyncio import Server
+from granian.net import SocketHolder  # type: ignore[attr-defined]
+from granian.rsgi.impl import AsyncIORSGIApp
 
+from replayhub.concurrency import Signal
 from replayhub.config_files import read_text
 from replayhub.errors import ConfigurationError, LimitExceededError
 from replayhub.transport.application import Application
-from replayhub.transport.descriptors import borrow_sockets, list_descriptors
+from replayhub.transport.connection_limits import MAX_CONNECTION_COUNT
+from replayhub.transport.descriptors import list_descriptors
 
 IDLE_CONNECTION_MILLISECONDS = 600_000
 UNREAD_RESPONSE_MILLISECONDS = 60_000
 DRAIN_TIMEOUT_SECONDS = 8.0
-START_POLL_SECONDS = 0.005
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
-FREE_DESCRIPTORS_PER_SERVER = 8  # A server opens 5. Granian aborts the process if its runtime cannot open one.
+MIN_FREE_DESCRIPTOR_COUNT = 16  # A server opens 5. Granian aborts the process if its runtime cannot open one.
+BACKLOG = 4096
 
 
-def _ignore_late_shutdown(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """A server whose last connection ends after SHUTDOWN_TIMEOUT_SECONDS resolves an already cancelled future."""
-    if not isinstance(context.get("exception"), asyncio.InvalidStateError):
-        loop.default_exception_handler(context)
+class _Server:
+    """One multi-threaded runtime of Granian, which takes over `listener`.
 
+    Granian's public embedded server has one thread. With several of those, a small request waits for the downloads
+    that share its thread (journal/native-sending.md). So this uses its private worker, and its version is pinned.
+    """
 
-class _Server(Server):
-    def _init_shared_socket(self) -> None:
-        """Bind a socket to test the address, as Granian does, but close it: `SocketHolder` never closes its socket."""
-        specification = SocketSpec(self.bind_addr, self.bind_port, self.backlog)
-        os.close(specification.build().get_fd())
-        self._ssp = specification  # type: ignore[assignment]
+    def __init__(self, application: Application, thread_count: int) -> None:
+        self.application = application
+        self.thread_count = thread_count
+        self._stop_signal = WorkerSignal()
+
+    def start(self, listener: socket.socket, certificate_path: Path, key_path: Path) -> None:
+        loop = asyncio.get_running_loop()
+        logging.getLogger("_granian").setLevel(logging.CRITICAL)  # The application logs what an operator can act on.
+        worker = RSGIWorker(  # type: ignore[call-arg]  # The stub is outdated.
+            worker_id=1,
+            sock=(None, SocketHolder(listener.detach(), False, BACKLOG)),  # type: ignore[call-arg]
+            ipc=None,
+            threads=self.thread_count,
+            blocking_threads=self.thread_count,  # They only copy from the page cache. More of them cost more CPU.
+            py_threads_idle_timeout=0,
+            backpressure=(MAX_CONNECTION_COUNT, 1000, 503),  # Requests, then a refusal's delay in ms and its status.
+            http_mode="1",
+            http1_opts=HTTP1Settings(header_read_timeout=IDLE_CONNECTION_MILLISECONDS),
+            ssl_enabled=True,
+            ssl_cert=str(certificate_path),
+            ssl_key=str(key_path),
+            ssl_protocol_min="tls1.2",
+        )
+        callback = AsyncIORSGIApp(self.application, loop).build()  # type: ignore[no-untyped-call]
+        worker.serve_mtr(callback, loop, self._stop_signal)  # type: ignore[attr-defined]
+
+    async def stop(self) -> None:
+        """Close the listener and idle connections. Responses in progress continue, also after the timeout."""
+        loop, stopped = asyncio.get_running_loop(), Signal()
+        self._stop_signal.add_cb(lambda: loop.call_soon_threadsafe(stopped.notify))
+        self._stop_signal.set()
+        await stopped.wait(SHUTDOWN_TIMEOUT_SECONDS)
 
 
 class Endpoint:
@@ -54,18 +81,16 @@ class Endpoint:
         self._certificate_path = certificate_path
         self._key_path = key_path
         self.certificate_pem = self._load_certificate()
-        self._servers: dict[Server, asyncio.Task[None]] = {}
         self._port_lock = socket.socket(socket.AF_UNIX)
         try:
             family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-            # SO_REUSEPORT would share a port that is in use. Granian's IPv6 sockets also accept IPv4.
-            socket.create_server(address, family=family, dualstack_ipv6=family == socket.AF_INET6).close()
+            self._family, self._address = family, address
+            self._create_listener(reuse_port=False).close()  # SO_REUSEPORT would share a port that is in use.
             # An abstract name excludes a node that has passed this check, and is not listening yet.
             self._port_lock.bind(f"\0replayhub {address[0]} {port}")
         except OSError as error:
             self.close()
             raise ConfigurationError(f"Cannot listen on {host}:{port}: {error.strerror}. Change 'listen'.") from error
-        self._ip_address = str(address[0])
 
     def close(self) -> None:
         self._port_lock.close()
@@ -73,26 +98,25 @@ class Endpoint:
     @contextlib.asynccontextmanager
     async def serve(self, application: Application, thread_count: int) -> AsyncIterator[None]:
         """Serve until the context exits. Then give the transfers in progress time to finish."""
-        await self._start_servers([application] * thread_count)
+        self._server = self._start_server(application, thread_count)
         try:
             yield
             await application.drain_transfers(DRAIN_TIMEOUT_SECONDS)
         finally:
-            await self._stop_servers(list(self._servers))
+            await self._server.stop()
             await application.cancel_requests()
-            asyncio.get_running_loop().set_exception_handler(_ignore_late_shutdown)
 
     async def reload_certificate(self) -> None:
-        """Give new connections the present certificate file. Requests in progress finish on the old servers."""
-        certificate_pem, old_servers = self._load_certificate(), list(self._servers)
+        """Give new connections the present certificate file. Requests in progress finish on the old server."""
+        certificate_pem, old_server = self._load_certificate(), self._server
         free_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - len(list_descriptors())
-        if free_count < (required_count := FREE_DESCRIPTORS_PER_SERVER * len(old_servers)):
+        if free_count < MIN_FREE_DESCRIPTOR_COUNT:
             raise LimitExceededError(
-                f"A new certificate needs {required_count} free file descriptors, not {free_count}."
+                f"A new certificate needs {MIN_FREE_DESCRIPTOR_COUNT} free file descriptors, not {free_count}."
             )
-        await self._start_servers([server.target for server in old_servers])
+        self._server = self._start_server(old_server.application, old_server.thread_count)
         self.certificate_pem = certificate_pem
-        await self._stop_servers(old_servers)
+        await old_server.stop()
 
     def _load_certificate(self) -> str:
         certificate_path, key_path = self._certificate_path, self._key_path
@@ -102,50 +126,23 @@ class Endpoint:
             raise ConfigurationError(f"Cannot load {certificate_path} with the key {key_path}: {error}.") from error
         return read_text(certificate_path)
 
-    async def _start_servers(self, applications: list[Any]) -> None:
-        """Return once each new server is listening, which Granian does not report."""
-        expected_count = self._configure_listeners() + len(applications)
-        servers = list(map(self._create_server, applications))
-        tasks = [asyncio.create_task(server.serve()) for server in servers]
-        self._servers.update(zip(servers, tasks, strict=True))
-        async with contextlib.AsyncExitStack() as cleanup:
-            cleanup.push_async_callback(self._stop_servers, servers)
-            while self._configure_listeners() < expected_count:
-                ended_tasks, _ = await asyncio.wait(tasks, timeout=START_POLL_SECONDS)
-                if errors := [str(task.exception()).partition("\n")[0] for task in ended_tasks]:
-                    raise ConfigurationError(f"Cannot serve on port {self.port} with {self._key_path}: {errors[0]}.")
-            cleanup.pop_all()
-
-    def _configure_listeners(self) -> int:
-        """Return the number of listeners, and set the timeout that their connections inherit.
-
-        Granian has no write timeout, and aborts a response only after the client has read the buffered part.
-        """
-        listener_count = 0
-        for borrowed in borrow_sockets(list_descriptors(), self.port):
-            with contextlib.suppress(OSError):
-                if borrowed.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
-                    listener_count += 1
-                    borrowed.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_RESPONSE_MILLISECONDS)
-        return listener_count
-
-    async def _stop_servers(self, servers: list[Server]) -> None:
-        for server in servers:
-            server.stop()  # type: ignore[no-untyped-call]
-        if tasks := [self._servers.pop(server) for server in servers if server in self._servers]:
-            await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_SECONDS)
-
-    def _create_server(self, application: Application) -> Server:
-        return _Server(
-            application,
-            address=self._ip_address,
-            port=self.port,
-            http=HTTPModes.http1,
-            http1_settings=HTTP1Settings(header_read_timeout=IDLE_CONNECTION_MILLISECONDS),
-            websockets=False,
-            backlog=1024,
-            log_enabled=False,
-            ssl_cert=self._certificate_path,
-            ssl_key=self._key_path,
-            ssl_protocol_min=SSLProtocols.tls12,
+    def _create_listener(self, *, reuse_port: bool) -> socket.socket:
+        family = self._family
+        listener = socket.create_server(
+            self._address, family=family, reuse_port=reuse_port, dualstack_ipv6=family == socket.AF_INET6
         )
+        listener.setblocking(False)
+        # Connections inherit these options. Granian has no write timeout, and aborts a response only after the client
+        # has read the buffered part.
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNREAD_RESPONSE_MILLISECONDS)
+        return listener
+
+    def _start_server(self, application: Application, thread_count: int) -> _Server:
+        server = _Server(application, thread_count)
+        try:
+            listener = self._create_listener(reuse_port=True)  # During a reload, two servers listen.
+        except OSError as error:
+            raise ConfigurationError(f"Cannot serve on port {self.port}: {error}.") from error
+        server.start(listener, self._certificate_path, self._key_path)
+        return server
