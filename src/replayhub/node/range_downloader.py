@@ -23,12 +23,12 @@ from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.meters import DownloadMeter
 from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
+from replayhub.node.transfer_driver import TransferDriver
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
 from replayhub.transfer.events import Direction, Failure, Priority, Version
 from replayhub.transfer.flow_control import MAX_ROUTE_BYTES
-from replayhub.transfer.planner import Planner
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.service import Download
 
@@ -89,7 +89,8 @@ class RangeDownloader:
         list_standby_names: Callable[[str], frozenset[str]],
         start_task: TaskStarter,
     ) -> None:
-        self.planner = Planner(node_name)
+        self._driver = TransferDriver(node_name, self._execute_instruction)
+        self.planner = self._driver.planner
         self.rate_limiter: RateLimiter | None = None
         self.downloaded_bytes = 0
         self.meter = DownloadMeter()
@@ -98,7 +99,7 @@ class RangeDownloader:
         self._list_standby_names = list_standby_names
         self._start_task = start_task
         self._range_owners: dict[int, SegmentDownload] = {}
-        self._timer: asyncio.TimerHandle | None = None
+        self._completed_range = (0, b"")  # The start and the bytes of the range that the planner is being told of.
         self._whole_file_end_time = -math.inf
         self._range_hub_names: set[str] = set()
         self._first_range_locks = KeyedLock()
@@ -117,7 +118,7 @@ class RangeDownloader:
     def raise_priority(self, download: SegmentDownload, priority: Priority) -> None:
         if priority < download.priority:
             download.priority = priority
-            self._submit_events(events.SetPriority(download, priority))
+            self._driver.submit_events(events.SetPriority(download, priority))
 
     async def run_download(self, download: SegmentDownload, expected_size: int) -> None:
         """Return once the verified file is published."""
@@ -145,11 +146,11 @@ class RangeDownloader:
         )
         async with contextlib.AsyncExitStack() as resources:
             try:
-                self._submit_events(transfer, events.SetPaused(download, download.is_suspended))
+                self._driver.submit_events(transfer, events.SetPaused(download, download.is_suspended))
                 await self._execute_steps(download, resources)
             finally:
                 download.incoming, download.accepted_bytes, tasks = None, 0, list(download.range_tasks.values())
-                self._submit_events(events.CancelTransfer(download))
+                self._driver.submit_events(events.CancelTransfer(download))
                 await cancel_tasks(tasks)
         if download.sample:
             self._throughput.record_sample(download.sample)
@@ -170,7 +171,7 @@ class RangeDownloader:
                     await files[version].write_range(start, data)
                 case events.VerifyFile(version=version), _:
                     is_correct = await self._publish_file(download, files[version])
-                    self._submit_events(events.FileVerified(download, is_correct))
+                    self._driver.submit_events(events.FileVerified(download, is_correct))
                     if is_correct:  # At once, because the published file must not count as incoming too.
                         return
                 case events.EndTransfer(), _:
@@ -181,7 +182,7 @@ class RangeDownloader:
             transfer = self.planner.transfers.get(download)
             if transfer and transfer.is_paused != download.is_suspended:
                 download.sample = None
-                self._submit_events(events.SetPaused(download, not transfer.is_paused))
+                self._driver.submit_events(events.SetPaused(download, not transfer.is_paused))
             if download.steps:
                 return download.steps.popleft()
             download.changed.notify()  # Ranges may be waiting for the disk.
@@ -197,16 +198,7 @@ class RangeDownloader:
             return False
         return True
 
-    def _submit_events(self, *new_events: events.Event, completed: tuple[int, bytes] = (0, b"")) -> None:
-        """`completed` has the start and the bytes of the range that a RangeCompleted reports."""
-        for instruction in self.planner.handle_events(get_time(), new_events):
-            self._execute_instruction(instruction, *completed)
-        if self._timer:
-            self._timer.cancel()
-        if self.planner.transfers and self.planner.wake_time < math.inf:
-            self._timer = asyncio.get_running_loop().call_at(self.planner.wake_time, self._submit_events)
-
-    def _execute_instruction(self, instruction: events.Instruction, offset: int, data: bytes) -> None:
+    def _execute_instruction(self, instruction: events.Instruction) -> None:
         match instruction:
             case events.SendRequest(peer=peer):
                 for part in instruction.ranges:  # Hubs have no route for batches.
@@ -217,6 +209,7 @@ class RangeDownloader:
             case events.CancelRange(range_id=range_id):
                 self._forget_range(range_id).cancel()
             case events.WriteRange(key=SegmentDownload() as download, start=start, stop=stop):
+                offset, data = self._completed_range
                 download.accepted_bytes += stop - start
                 download.add_step((instruction, data[start - offset : stop - offset]))
             case events.ReportCorruption(key=SegmentDownload() as download, peer=peer):
@@ -263,9 +256,10 @@ class RangeDownloader:
         self._forget_range(part.id)
         if result:
             version, data = result
-            self._submit_events(events.RangeCompleted(part.id, version, wait_seconds), completed=(part.start, data))
+            self._completed_range = part.start, data
+            self._driver.submit_events(events.RangeCompleted(part.id, version, wait_seconds))
         else:
-            self._submit_events(events.RangeFailed(part.id, _classify_error(download.errors[peer])))
+            self._driver.submit_events(events.RangeFailed(part.id, _classify_error(download.errors[peer])))
 
     @contextlib.asynccontextmanager
     async def _open_range(
