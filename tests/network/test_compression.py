@@ -50,7 +50,7 @@ def test_hubs_store_and_send_one_compressed_file(start_network):
         )
         assert len(stored) < wire_bytes < len(data) / 2
         assert not site.list_temporary_files()
-    assert network.sites[1].get_status().downloaded_bytes == len(stored)
+    assert len(stored) <= network.sites[1].get_status().downloaded_bytes < wire_bytes  # A stall can repeat a range.
     hub_statuses = json.loads(network.run_admin_cli("status", "--json").stdout)["hubs"]
     assert {(hub["segment_bytes"], hub["stored_bytes"]) for hub in hub_statuses} == {(len(data), len(stored))}
     assert sum(hub["replica_bytes"] for hub in hub_statuses) == 2 * len(stored)

@@ -35,7 +35,6 @@ async def test_best_hub_serves_everything_without_a_backlog():
     assert [hub.transferred_bytes for hub in site.hubs] == [20 * SIZE, 0, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="It takes 37 s: each download waits for its last ranges from the slow hubs.")
 @run_simulated
 async def test_backlog_moves_to_the_fastest_alternative():
     site = create_site(10, 5, 100)

@@ -65,6 +65,10 @@ class Scenario:
         if behaviour == "flaky":
             behaviour = self.random.choice(["correct"] * 4 + ["busy", "killed", "frozen", "slow"])
         failures = {"killed": Failure.INTERRUPTED, "lacking": Failure.PERMANENT, "busy": Failure.BUSY}
+        if self.transfers[part.key].direction is Direction.DOWNLOAD and self.random.random() < 0.5:
+            version = self.get_version(peer, part.key)
+            received_bytes = self.random.randint(0, max(0, min(part.stop, version.size) - part.start))
+            self.planner.record_progress(part.id, version, received_bytes)
         if behaviour == "frozen":
             self.schedule_event(CONNECTION_TIMEOUT_SECONDS, events.RangeFailed(part.id, Failure.INTERRUPTED))
         elif behaviour in failures:

@@ -28,7 +28,7 @@ from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
 from replayhub.transfer.events import Direction, Failure, Priority, Version
-from replayhub.transfer.flow_control import MAX_ROUTE_BYTES
+from replayhub.transfer.flow_control import BLOCK_BYTES, MAX_ROUTE_BYTES
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.service import Download
 
@@ -50,6 +50,15 @@ class DownloadDestination:
     publish: Callable[[IncomingSegment], Awaitable[None]]
 
 
+@dataclass(eq=False, slots=True)
+class _RangeBuffer:
+    start: int
+    chunks: list[Chunk] = field(default_factory=list)
+    byte_count: int = 0
+    version: Version | None = None
+    is_interrupted: bool = False  # A hub's response has begun, and not ended.
+
+
 @dataclass(eq=False)
 class SegmentDownload:
     id: str
@@ -63,7 +72,8 @@ class SegmentDownload:
     errors: dict[str, ReplayHubError] = field(default_factory=dict)  # The latest of each hub.
     steps: deque[tuple[events.Instruction, bytes] | Exception] = field(default_factory=deque)  # Executed in order.
     range_tasks: dict[int, "asyncio.Task[None]"] = field(default_factory=dict)
-    partial_bytes: dict[int, int] = field(default_factory=dict)  # What each outstanding range has received.
+    buffers: dict[int, _RangeBuffer] = field(default_factory=dict)  # What each outstanding range has received.
+    partial_blocks: dict[int, _RangeBuffer] = field(default_factory=dict)  # By start, from interrupted ranges.
     accepted_bytes: int = 0
     size: int = 0
     sample: ProgressDeadline | None = None  # Measures the link for uploads and pings.
@@ -73,7 +83,7 @@ class SegmentDownload:
         return bool(self.suspension_conditions) and all(condition() for condition in self.suspension_conditions)
 
     def get_progress(self) -> int:
-        return min(self.size, self.accepted_bytes + sum(self.partial_bytes.values()))
+        return min(self.size, self.accepted_bytes + sum(buffer.byte_count for buffer in self.buffers.values()))
 
     def add_step(self, step: tuple[events.Instruction, bytes] | Exception) -> None:
         self.steps.append(step)
@@ -99,7 +109,6 @@ class RangeDownloader:
         self._list_standby_names = list_standby_names
         self._start_task = start_task
         self._range_owners: dict[int, SegmentDownload] = {}
-        self._completed_range = (0, b"")  # The start and the bytes of the range that the planner is being told of.
         self._whole_file_end_time = -math.inf
         self._range_hub_names: set[str] = set()
         self._first_range_locks = KeyedLock()
@@ -204,14 +213,14 @@ class RangeDownloader:
                 for part in instruction.ranges:  # Hubs have no route for batches.
                     download = part.key
                     assert isinstance(download, SegmentDownload)
-                    self._range_owners[part.id] = download
+                    self._range_owners[part.id], download.buffers[part.id] = download, _RangeBuffer(part.start)
                     download.range_tasks[part.id] = asyncio.create_task(self._fetch_range(download, peer, part))
             case events.CancelRange(range_id=range_id):
                 self._forget_range(range_id).cancel()
-            case events.WriteRange(key=SegmentDownload() as download, start=start, stop=stop):
-                offset, data = self._completed_range
+            case events.WriteRange(key=SegmentDownload() as download, range_id=range_id, start=start, stop=stop):
+                buffer = download.buffers[range_id]
                 download.accepted_bytes += stop - start
-                download.add_step((instruction, data[start - offset : stop - offset]))
+                download.add_step((instruction, b"".join(buffer.chunks)[start - buffer.start : stop - buffer.start]))
             case events.ReportCorruption(key=SegmentDownload() as download, peer=peer):
                 self._report_damage(download, download.links[peer])
             case (
@@ -221,8 +230,16 @@ class RangeDownloader:
                 download.add_step((instruction, b""))
 
     def _forget_range(self, range_id: int) -> "asyncio.Task[None]":
+        """The planner has had the range's whole blocks written. Keep the rest for the next request of that block.
+
+        That block then counts as the next sender's. So only a hub may begin it: a relay could get another peer blamed.
+        """
         download = self._range_owners.pop(range_id)
-        download.partial_bytes.pop(range_id, None)
+        buffer = download.buffers.pop(range_id)
+        if buffer.is_interrupted and (byte_count := buffer.byte_count % BLOCK_BYTES):
+            start = buffer.start + buffer.byte_count - byte_count
+            chunk = b"".join(buffer.chunks)[-byte_count:]
+            download.partial_blocks[start] = _RangeBuffer(start, [chunk], byte_count, buffer.version)
         return download.range_tasks.pop(range_id)
 
     def _report_damage(self, download: SegmentDownload, link: HubLink) -> None:
@@ -241,25 +258,23 @@ class RangeDownloader:
             download.errors[link.name] = error
 
     async def _fetch_range(self, download: SegmentDownload, peer: str, part: events.Range) -> None:
-        link, start_time, result = download.links[peer], get_time(), None
+        link, start_time, version = download.links[peer], get_time(), None
         # A slow disk must not let received ranges accumulate in memory.
         await download.changed.wait_until(lambda: _count_queued_bytes(download) < MAX_ROUTE_BYTES)
         wait_seconds = get_time() - start_time
         try:
             with self._record_error(download, link):
-                result = await self._receive_range(download, link, part)
+                version = await self._receive_range(download, link, part)
         except Exception as error:  # The download's own task raises it, and cancels this range.
             download.add_step(error)
             return
         if part.id not in self._range_owners:  # The client turned a cancellation into a result.
             return
-        self._forget_range(part.id)
-        if result:
-            version, data = result
-            self._completed_range = part.start, data
+        if version:
             self._driver.submit_events(events.RangeCompleted(part.id, version, wait_seconds))
         else:
             self._driver.submit_events(events.RangeFailed(part.id, _classify_error(download.errors[peer])))
+        self._forget_range(part.id)
 
     @contextlib.asynccontextmanager
     async def _open_range(
@@ -283,31 +298,40 @@ class RangeDownloader:
                     self._range_hub_names.add(link.name)
             yield response
 
-    async def _receive_range(
-        self, download: SegmentDownload, link: HubLink, part: events.Range
-    ) -> tuple[Version, bytes]:
+    async def _receive_range(self, download: SegmentDownload, link: HubLink, part: events.Range) -> Version:
+        buffer = download.buffers[part.id]
+        if (partial := download.partial_blocks.pop(part.start, None)) and part.start + partial.byte_count < part.stop:
+            buffer = download.buffers[part.id] = partial
         try:
-            async with self._open_range(download, link, part) as response:
-                expected_bytes, chunks = min(part.stop, response.size) - part.start, []
-                async with contextlib.aclosing(self._meter_chunks(download, link, response, part.id)) as metered:
-                    async for chunk in metered:
-                        chunks.append(chunk)
-                        if download.partial_bytes[part.id] > expected_bytes:
-                            break
+            async with (
+                self._open_range(download, link, part._replace(start=part.start + buffer.byte_count)) as response,
+                contextlib.aclosing(self._meter_chunks(download, link, response, buffer)) as chunks,
+            ):
+                if buffer.version not in (None, version := _get_version(response)):
+                    raise UnreachableError(f"Hub {link.name} cannot resume a block of another stored file.")
+                buffer.version, buffer.is_interrupted = version, isinstance(link, HubLink)
+                self.planner.record_progress(part.id, version, buffer.byte_count)
+                async for chunk in chunks:
+                    buffer.chunks.append(chunk)
+                    if part.start + buffer.byte_count > min(part.stop, response.size):
+                        break
+                    self.planner.record_progress(part.id, version, buffer.byte_count)
+                buffer.is_interrupted = False
         except RangeNotSatisfiableError:  # This hub's file is shorter. Its first byte comes with the version.
             async with link.channel.get_segment(download.id, 0, 1) as response:
-                expected_bytes, chunks = max(0, response.size - part.start), []
-        if len(data := b"".join(chunks)) != expected_bytes:
-            raise UnreachableError(f"Hub {link.name} sent {len(data)} bytes of a range of {expected_bytes}.")
-        return Version(f"etag {response.etag}", response.size), data
+                pass
+        if buffer.byte_count != (expected_bytes := max(0, min(part.stop, response.size) - part.start)):
+            raise UnreachableError(f"Hub {link.name} sent {buffer.byte_count} bytes of a range of {expected_bytes}.")
+        return _get_version(response)
 
     async def _download_whole_file(self, download: SegmentDownload, link: HubLink) -> None:
         """Behind a proxy that ignores `Range`, nothing can be resumed, so nothing is suspended or hedged either."""
+        buffer = download.buffers[-1] = _RangeBuffer(0)
         try:
             async with (
                 link.channel.get_segment(download.id) as response,
                 download.destination.create_incoming(response.size) as incoming,
-                contextlib.aclosing(self._meter_chunks(download, link, response, -1)) as chunks,
+                contextlib.aclosing(self._meter_chunks(download, link, response, buffer)) as chunks,
             ):
                 download.incoming, download.size = incoming, response.size
                 download.changed.notify()
@@ -318,22 +342,26 @@ class RangeDownloader:
             raise download.errors[link.name] from error
         finally:
             download.incoming = None
-            download.partial_bytes.clear()
+            del download.buffers[-1]
 
     async def _meter_chunks(
-        self, download: SegmentDownload, link: HubLink, response: Download, range_id: int
+        self, download: SegmentDownload, link: HubLink, response: Download, buffer: _RangeBuffer
     ) -> AsyncGenerator[Chunk, None]:
         if not download.transferred_bytes:
             download.sample = download.sample or ProgressDeadline(self._throughput, link, download.size)
         async with self.meter.measure_transfer():
             async for chunk in response.chunks:
                 download.transferred_bytes += len(chunk)
-                download.partial_bytes[range_id] = download.partial_bytes.get(range_id, 0) + len(chunk)
+                buffer.byte_count += len(chunk)
                 self.meter.record_bytes(len(chunk))
                 if download.sample:
                     download.sample.record_progress(len(chunk))
                 yield chunk
                 await self.record_downloaded_bytes(len(chunk))
+
+
+def _get_version(response: Download) -> Version:
+    return Version(f"etag {response.etag}", response.size)
 
 
 def _count_queued_bytes(download: SegmentDownload) -> int:

@@ -77,7 +77,7 @@ class SetPriority:
 
 @dataclass(frozen=True, slots=True)
 class SetPaused:
-    """A paused transfer starts no range. Its outstanding ones end within TARGET_DELAY_SECONDS or so."""
+    """A paused transfer starts no range, and interrupts those whose response has begun."""
 
     key: Hashable
     is_paused: bool
@@ -138,7 +138,7 @@ class CancelRange:
 
 @dataclass(frozen=True, slots=True)
 class WriteRange:
-    """Write bytes `start` to `stop`, which the completed range includes, to the temporary file of `version`."""
+    """Write bytes `start` to `stop`, which the range has received, to the temporary file of `version`."""
 
     range_id: int
     key: Hashable

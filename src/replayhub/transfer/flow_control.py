@@ -19,6 +19,7 @@ MIN_TIMEOUT_SECONDS = 0.5  # With the repetition of the range, a fault then adds
 REFUSAL_SECONDS = 0.35  # A sender should refuse a range that it cannot start by then, before the timeout repeats it.
 TIMEOUT_FACTOR = 2.5  # Applies on links so slow that even the smallest window exceeds TARGET_DELAY_SECONDS.
 RETRY_SECONDS = 0.25  # The pause after a failure, and the first interval between probes.
+SLOW_START_FACTOR = 3
 REFUSAL_FACTOR = 0.7  # The multiplicative decrease of CUBIC.
 MAX_PROBE_INTERVAL_SECONDS = 60.0  # Probes then repeat under 0.5% of the bytes on a busy link.
 
@@ -31,6 +32,7 @@ class Route:
     round_trip_seconds: float = 0.0
     # Only a sample lowers it. The link's window provides the slow start.
     window_bytes: float = field(default_factory=lambda: MAX_ROUTE_BYTES)
+    slow_start_bytes: float = math.inf  # A probe fits into a shaper's burst, so its rate is trusted only gradually.
     outstanding_bytes: int = 0
     request_count: int = 0
     is_measured: bool = False
@@ -43,8 +45,8 @@ class Route:
     penalty_end_time: float = -math.inf  # A relay that sent damaged bytes stays suspect until then.
 
     def has_room(self, now: float) -> bool:
-        is_open = self.outstanding_bytes < self.window_bytes and self.request_count < MAX_REQUEST_COUNT
-        return is_open and now >= self.retry_time
+        is_open = self.outstanding_bytes < min(self.window_bytes, self.slow_start_bytes)
+        return is_open and self.request_count < MAX_REQUEST_COUNT and now >= self.retry_time
 
     def record_sample(self, now: float, outstanding_bytes: int, delay_seconds: float) -> None:
         """By Little's law, the rate is `outstanding_bytes` / `delay_seconds`. A short delay gives a lower bound."""
@@ -53,7 +55,8 @@ class Route:
         if self.is_measured and not self.is_saturated:
             estimate = max(estimate, self.window_bytes)
         elif self.is_measured:
-            estimate = math.sqrt(estimate * self.window_bytes)
+            estimate = math.sqrt(estimate * min(self.window_bytes, self.slow_start_bytes))
+        self.slow_start_bytes = max(self.slow_start_bytes, SLOW_START_FACTOR * outstanding_bytes)
         self.window_bytes = min(MAX_ROUTE_BYTES, max(BLOCK_BYTES, estimate))
         self.is_measured, self.progress_time = True, now
         if not self.is_suspect:
@@ -72,6 +75,7 @@ class Route:
 
     def record_probe(self, now: float) -> None:
         self.is_measured = False  # The probe's sample replaces the old ones.
+        self.slow_start_bytes = max(self.window_bytes, SLOW_START_FACTOR * INITIAL_RANGE_BYTES)
         self.backoff_seconds = min(MAX_PROBE_INTERVAL_SECONDS, 2 * self.backoff_seconds)
         self.probe_time = now + (self.backoff_seconds if self.is_suspect else MAX_PROBE_INTERVAL_SECONDS)
 

@@ -77,10 +77,9 @@ class Planner:
         self._now, self.wake_time = now, math.inf
         for event in events:
             self._apply_event(event)
-        for transfer in list(self._changed):
-            self._advance_transfer(transfer)
-        self._changed.clear()
+        self._advance_changed_transfers()
         self._race_overdue_ranges()
+        self._advance_changed_transfers()
         for direction in Direction:
             self._fill_link(direction)
         instructions, self._instructions = self._instructions, []
@@ -92,6 +91,11 @@ class Planner:
         overdue = {attempt.route for attempt in self.attempts.values() if attempt.is_overdue}
         return [route.peer for route in self.links[direction].routes.values() if route.is_suspect or route in overdue]
 
+    def record_progress(self, range_id: int, version: Version, received_bytes: int) -> None:
+        """If this download fails or is cancelled, the whole blocks among its `received_bytes` are still written."""
+        if attempt := self.attempts.get(range_id):
+            attempt.received_version, attempt.received_bytes = version, received_bytes
+
     def _apply_event(self, event: Event) -> None:
         if isinstance(event, RangeCompleted | RangeFailed):
             if attempt := self.attempts.get(event.range_id):
@@ -99,6 +103,7 @@ class Planner:
                 if isinstance(event, RangeCompleted):
                     self._complete_range(attempt, event)
                 else:
+                    self._accept_received_blocks(attempt)
                     self._fail_range(attempt, event.failure)
         elif isinstance(event, AddTransfer):
             self._add_transfer(event)
@@ -113,6 +118,9 @@ class Planner:
                     bisect.insort(self.queues[transfer.direction], transfer, key=_get_order)
                 case SetPaused():
                     transfer.is_paused = event.is_paused
+                    for attempt in list(transfer.attempts.values()):
+                        if event.is_paused and attempt.received_version:
+                            self._interrupt_attempt(attempt)
                     self._changed[transfer] = None
                 case CancelTransfer():
                     self._remove_transfer(transfer)
@@ -158,6 +166,14 @@ class Planner:
         self._remove_attempt(attempt)
         self._instructions.append(CancelRange(attempt.id))
 
+    def _interrupt_attempt(self, attempt: Attempt) -> None:
+        self._accept_received_blocks(attempt)
+        self._cancel_attempt(attempt)
+
+    def _accept_received_blocks(self, attempt: Attempt) -> None:
+        if attempt.received_version:
+            self._accept_blocks(attempt, attempt.received_version, attempt.received_blocks)
+
     def _set_suspicion(self, route: Route, direction: Direction, is_suspect: bool) -> None:
         if route.is_suspect != is_suspect:
             if is_suspect:
@@ -186,17 +202,21 @@ class Planner:
         assert version is not None
         if attempt.is_commit:
             self._end_transfer(transfer, version)
-        else:
-            self._accept_blocks(attempt, version)
-
-    def _accept_blocks(self, attempt: Attempt, version: Version) -> None:
-        transfer, route = attempt.transfer, attempt.route
-        assembly = transfer.record_version(route, version)
+            return
         # A range that was requested for a shorter version ends inside a block of this one.
         is_whole = attempt.stop % BLOCK_BYTES == 0 or attempt.stop >= version.size
-        blocks = assembly.missing & (attempt.blocks if is_whole else attempt.blocks & attempt.blocks >> 1)
+        if self._accept_blocks(attempt, version, attempt.blocks if is_whole else attempt.blocks & attempt.blocks >> 1):
+            for other in list(transfer.attempts.values()):
+                if other.rival is attempt and other.blocks == attempt.blocks:
+                    self._cancel_attempt(other)
+
+    def _accept_blocks(self, attempt: Attempt, version: Version, blocks: int) -> bool:
+        """Return whether any of `blocks` was needed."""
+        transfer, route = attempt.transfer, attempt.route
+        assembly = transfer.record_version(route, version)
+        blocks &= assembly.missing
         if not blocks or not transfer.can_serve(route, assembly):
-            return
+            return False
         assembly.missing ^= blocks
         assembly.sent_blocks[route] = assembly.sent_blocks.get(route, 0) | blocks
         transfer.failure_counts.clear()
@@ -205,15 +225,15 @@ class Planner:
                 self._instructions.append(
                     WriteRange(attempt.id, transfer.key, version, *get_offsets(run, version.size))
                 )
-        for other in list(transfer.attempts.values()):
-            if other.rival is attempt and other.blocks == attempt.blocks:
-                self._cancel_attempt(other)
+        return True
 
     def _abandon_route(self, route: Route, direction: Direction) -> None:
         self._set_suspicion(route, direction, True)
         for attempt in list(self.attempts.values()):
             if attempt.route is route and (attempt.is_overdue or self._now > route.progress_time + RETRY_SECONDS):
-                self._cancel_attempt(attempt)
+                if attempt.received_bytes:  # The peer is slow, not frozen, so its former window is obsolete.
+                    route.window_bytes = INITIAL_RANGE_BYTES
+                self._interrupt_attempt(attempt)
 
     def _fail_range(self, attempt: Attempt, failure: Failure) -> None:
         transfer, route = attempt.transfer, attempt.route
@@ -246,6 +266,11 @@ class Planner:
         self._changed[transfer] = None
         if is_correct:
             self._end_transfer(transfer, version)
+
+    def _advance_changed_transfers(self) -> None:
+        for transfer in list(self._changed):
+            self._advance_transfer(transfer)
+        self._changed.clear()
 
     def _advance_transfer(self, transfer: Transfer) -> None:
         if self.transfers.get(transfer.key) is not transfer:
@@ -291,8 +316,16 @@ class Planner:
                 # A download can race with other blocks, so that it repeats nothing if this node's link is at fault.
                 blocks = 0 if transfer.is_upload else transfer.unassigned
                 blocks = select_first_run(blocks, attempt.byte_count) if blocks else 0
-                is_comparable = blocks.bit_count() == attempt.blocks.bit_count()
-                self._start_attempt(transfer, route, blocks if is_comparable else attempt.blocks, rival=attempt)
+                if blocks.bit_count() == attempt.blocks.bit_count():
+                    self._start_attempt(transfer, route, blocks, rival=attempt)
+                elif attempt.received_version and 0 < attempt.received_blocks < attempt.blocks:
+                    # Or it moves the remainder of this range, which then races with another overdue one.
+                    self._interrupt_attempt(attempt)
+                    rivals = (other for other in overdue if other.route is attempt.route and other is not attempt)
+                    blocks = attempt.blocks ^ attempt.received_blocks
+                    self._start_attempt(transfer, route, blocks, rival=next(rivals, None))
+                else:
+                    self._start_attempt(transfer, route, attempt.blocks, rival=attempt)
 
     def _fill_link(self, direction: Direction) -> None:
         link, queue = self.links[direction], self.queues[direction]
@@ -349,8 +382,10 @@ class Planner:
         for hub in transfer.usable_hubs:
             first = transfer.usable_hubs[0]
             is_faster = hub.is_measured and hub.window_bytes > SWITCH_FACTOR * first.window_bytes
-            is_exempt = hub is first or first.retry_time > self._now
+            # A transfer that has moved to a faster hub does not wait for the slow one with its last ranges.
+            is_exempt = hub is first or first.retry_time > self._now or (is_faster and hub in transfer.used_hubs)
             if blocks and (is_exempt or ((is_faster or not is_slow_link) and self._may_divert(transfer))):
+                transfer.used_hubs.add(hub)
                 blocks = self._assign_to_route(transfer, hub, blocks)
 
     def _assign_to_route(self, transfer: Transfer, route: Route, blocks: int) -> int:
@@ -359,7 +394,7 @@ class Planner:
         while blocks and link.has_room(self._now):
             if not route.has_room(self._now) and not self._find_batch(transfer, route):
                 break
-            max_bytes = RANGE_BYTES if transfer.is_small else min(link.get_range_bytes(), route.window_bytes)
+            max_bytes = RANGE_BYTES if transfer.is_small else min(link.get_range_bytes(), route.window_bytes / 3)
             run = select_first_run(blocks, max_bytes)
             self._start_attempt(transfer, route, run)
             blocks ^= run
@@ -405,7 +440,7 @@ class Planner:
     ) -> None:
         link, now, size = self.links[transfer.direction], self._now, transfer.leader.version.size
         start, stop = get_offsets(blocks, size) if blocks else (size, size)
-        if rival and rival.blocks == blocks:
+        if rival and rival.transfer is transfer and rival.blocks == blocks:
             start, stop = rival.stop - rival.byte_count, rival.stop
         if not (batch := self._find_batch(transfer, route)):
             is_relay_fill = bool(blocks & transfer.own_blocks)

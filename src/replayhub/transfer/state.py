@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from blake3 import blake3
 
-from replayhub.transfer.blocks import BLOCKS_PER_RANGE, create_mask
+from replayhub.transfer.blocks import BLOCKS_PER_RANGE, create_mask, get_first_index
 from replayhub.transfer.events import AddTransfer, Direction, Version
 from replayhub.transfer.flow_control import BLOCK_BYTES, MIN_TIMEOUT_SECONDS, RANGE_BYTES, TARGET_DELAY_SECONDS, Route
 from replayhub.transfer.rendezvous import Rendezvous
@@ -44,6 +44,12 @@ class Attempt:
     route_bytes: int = 0  # The outstanding bytes just after its start.
     link_bytes: int = 0
     is_overdue: bool = False
+    received_bytes: int = 0  # Of a download that is still outstanding.
+    received_version: Version | None = None
+
+    @property
+    def received_blocks(self) -> int:
+        return self.blocks & (1 << get_first_index(self.blocks) + self.received_bytes // BLOCK_BYTES) - 1
 
 
 @dataclass(eq=False, slots=True)
@@ -73,6 +79,7 @@ class Transfer:
         self.assemblies: dict[Version, Assembly] = {}
         self.versions: dict[Route, Version] = {}
         self.excluded: set[Route] = set()
+        self.used_hubs: set[Route] = set()
         self.failure_counts: Counter[Route] = Counter()
         self.failure_ids: dict[Route, int] = {}  # Attempts with a higher ID began after the last failure.
         self.verifying: Assembly | None = None
@@ -188,7 +195,8 @@ class Transfer:
         if is_correct:
             return assembly.replaced_sender
         sender = min(
-            assembly.sent_blocks, key=lambda route: (route in self.hubs, assembly.sent_blocks[route].bit_count())
+            assembly.sent_blocks,
+            key=lambda route: (route in self.hubs, not route.is_suspect, assembly.sent_blocks[route].bit_count()),
         )
         assembly.missing |= assembly.sent_blocks.pop(sender)
         if assembly.sent_blocks:

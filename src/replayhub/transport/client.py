@@ -234,6 +234,7 @@ class HttpsChannel:
         is_fast = self._download_meter.min_bytes_per_second > DOWNLOAD_CHUNK_BYTES  # False after a timeout.
         chunk_bytes = DOWNLOAD_CHUNK_BYTES if is_fast else MIN_DOWNLOAD_CHUNK_BYTES
         has_range = bool(start or stop)
+        body_seconds = INACTIVITY_TIMEOUT_SECONDS if stop else MAX_DOWNLOAD_SECONDS  # An interrupted range resumes.
 
         async def open_download(stack: contextlib.AsyncExitStack) -> Response:
             builder = self._build_request("GET", f"{SEGMENTS_PATH}{segment_id}?{STORED_FORM_QUERY}")
@@ -241,7 +242,7 @@ class HttpsChannel:
             if has_range:
                 builder = builder.header("range", f"bytes={start}-{stop - 1 if stop else ''}")
             with self._response_timeout.measure_delay() as timeout_seconds:
-                opening = self._open_response(builder, SEGMENTS_PATH, timeout_seconds, MAX_DOWNLOAD_SECONDS)
+                opening = self._open_response(builder, SEGMENTS_PATH, timeout_seconds, body_seconds)
                 return await stack.enter_async_context(opening)
 
         with self._download_meter.measure_transfer() as transfer:
