@@ -42,5 +42,6 @@ def test_no_batch_has_rows_of_a_reported_prune(shared_network, unique_name, dete
     dataset, agent, segment_ids = create_dataset(shared_network, unique_name, deterministic=deterministic)
     next(iterator := iter(dataset))
     shared_network.hubs[0].channel.call(PruneSegments(segment_ids[:1], "recall"))
-    wait_until(agent.list_pruned)
+    # The network is shared, so the list also has the prunes of earlier tests.
+    wait_until(lambda: segment_ids[0] in {entry.id for entry in agent.list_pruned()})
     assert [int(tensors["value"].min()) >= 1000 for _, tensors in iterator] == [True] * 19

@@ -95,3 +95,19 @@ def test_a_segment_is_readable_from_its_publication_until_its_prune(start_networ
 def test_find_excluded_refuses_ids_that_are_not_strings(world, segment_ids):
     with pytest.raises(InvalidRequestError, match="segment_ids"):
         world.open_agent().create_reader().find_excluded(segment_ids)
+
+
+def test_find_excluded_has_a_prune_as_soon_as_list_pruned_reports_it(world):
+    """`ReplayDataset` relies on this. Each prune is polled while it travels from a hub to the site."""
+    segment_ids, agent = world.add_segments(3), world.open_agent()
+    reader, unreported_count = agent.create_reader(), 0
+    for segment_id in segment_ids:
+        world.network.refused_pairs.update((world.site.name, hub.name) for hub in world.hubs)
+        world.advance_time(60)
+        world.run_coroutine(world.prune_segments(world.hubs[0], [segment_id]))
+        world.network.refused_pairs.clear()
+        while segment_id not in (reported_ids := {entry.id for entry in agent.list_pruned()}):
+            assert reader.find_excluded(segment_ids) >= reported_ids
+            unreported_count += 1
+        assert reader.find_excluded(segment_ids) == reported_ids
+    assert unreported_count
