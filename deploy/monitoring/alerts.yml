@@ -106,6 +106,20 @@ groups:
         annotations:
           summary: "{{ $labels.node }} downloads more slowly than the network publishes."
           remedy: "Have the site raise its bandwidth or download_rate_limit, or narrow prefetch_tasks."
+      - alert: ReplayhubDownloadLag
+        expr: min by (node) (replayhub_download_lag_seconds) > 300
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The downloads of {{ $labels.node }} are {{ $value | humanizeDuration }} behind, or it is silent."
+          remedy: "'replayhub doctor' compares its link with the network's output."
+      - alert: ReplayhubAgentLag
+        expr: min by (node, agent) (replayhub_agent_lag_seconds) > 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Agent {{ $labels.agent }} at {{ $labels.node }} is {{ $value | humanizeDuration }} behind."
+          remedy: "Have the site restart the agent, or run 'replayhub agent skip' or 'replayhub agent remove'."
       - alert: ReplayhubAgentBacklog
         expr: min by (node, agent) (replayhub_agent_backlog_segments) > 10000
         for: 6h

@@ -3,7 +3,8 @@
 import msgspec
 
 from replayhub.cli.status import format_status
-from replayhub.client.health import NetworkStatus, describe_link
+from replayhub.client.health import NetworkStatus
+from replayhub.client.lag import describe_link, suggest_link_remedy
 from replayhub.monitoring.status_metrics import generate_samples
 from replayhub.transport.messages.status import SiteStatus
 from tests.limits.mutation import generate_mutations
@@ -19,6 +20,7 @@ def test_a_mutated_status_is_refused_or_displayed(shared_network):
             continue
         accepted_count += 1
         text = format_status(NetworkStatus(1e9, [], {}, [site], {site.name: 1e9}, [])) + describe_link(site)
+        text += suggest_link_remedy(site)
         assert text.replace("\n", "").isprintable()
         assert list(generate_samples(site, 1e9))
     assert site.agents

@@ -15,6 +15,8 @@ pytestmark = pytest.mark.skipif(not shutil.which("promtool"), reason="needs the 
     ("metric", "stale_value", "current_value"),
     [
         ("outbox_age_seconds", 0, 50),
+        ("download_lag_seconds", 70, 2),
+        ("agent_lag_seconds", 900, 3),
         ("agent_backlog_segments", 1, 90),
         ("output_bytes_per_second", 1, 2),
         ("link_up", 1, 0),

@@ -94,6 +94,8 @@ def test_queries_have_data_and_alerts_follow_faults(create_network, tmp_path):
         ("CredentialExpiring", "credential_expiry_timestamp_seconds", "9000000+0", "900000+0"),
         ("SiteSilent", "report_age_seconds", "60+0", "0+60"),
         ("OutboxStalled", "outbox_age_seconds", "2+0", "0+60"),
+        ("DownloadLag", "download_lag_seconds", "20+0", "0+60"),
+        ("AgentLag", "agent_lag_seconds", "600+0", "80000+60"),
         ("AgentBacklog", "agent_backlog_segments", "40+0", "20000+1"),
         ("Overloaded", "admission_refusals_total", "0+1", "0+600"),
     ],

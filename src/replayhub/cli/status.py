@@ -8,17 +8,18 @@ from typing import NoReturn
 
 import click
 
-from replayhub.cli.options import TIMEOUT, create_timeout_option, json_option, kit_option
+from replayhub.cli.options import DURATION, TIMEOUT, create_timeout_option, json_option, kit_option
 from replayhub.cli.output import format_problems, format_table, print_result
-from replayhub.client.health import NetworkStatus, collect_status
+from replayhub.client.health import DEFAULT_MAX_LAG_SECONDS, NetworkStatus, collect_status
 from replayhub.client.network import NetworkClient
 from replayhub.errors import UnavailableError
 from replayhub.transport.kit import load_kit
-from replayhub.units import format_age, format_size
+from replayhub.units import format_age, format_duration, format_size
 
 Row = tuple[object, ...]
 
-AGENT_HEADER = "AGENT,LAST PULL,BACKLOG,UNCOMMITTED,REJECTED"
+AGENT_HEADER = "AGENT,LAST PULL,LAG,BACKLOG,UNCOMMITTED,REJECTED"
+SITE_HEADER = "SITE,STATE,REPORTED,DOWNLOAD LAG,OUTBOX LAG,SEGMENTS,OUTBOX,PREFETCH BACKLOG,CACHE,FREE"
 
 
 @click.command("status")
@@ -26,10 +27,24 @@ AGENT_HEADER = "AGENT,LAST PULL,BACKLOG,UNCOMMITTED,REJECTED"
 @click.option("--watch", is_flag=True, help="Refresh until interrupted.")
 @click.option("--interval", "interval_seconds", type=TIMEOUT, default="2s", help="The delay between refreshes.")
 @click.option("--check", is_flag=True, help="Exit with 1 if there is a problem.")
+@click.option(
+    "--max-lag",
+    "max_lag_seconds",
+    type=DURATION,
+    default=format_duration(DEFAULT_MAX_LAG_SECONDS),
+    show_default=True,
+    help="A site whose downloads or outbox are further behind is a problem.",
+)
 @create_timeout_option("3s", "each node")
 @json_option
 def command(
-    kit_path: Path, watch: bool, interval_seconds: float, check: bool, timeout_seconds: float, as_json: bool
+    kit_path: Path,
+    watch: bool,
+    interval_seconds: float,
+    check: bool,
+    max_lag_seconds: float,
+    timeout_seconds: float,
+    as_json: bool,
 ) -> None:
     """Show hubs, sites, agents and problems.
 
@@ -40,19 +55,19 @@ def command(
     client = NetworkClient(load_kit(kit_path), timeout_seconds, probe_timeout_seconds=timeout_seconds)
     if watch:
         with contextlib.suppress(KeyboardInterrupt):
-            _watch_status(client, interval_seconds, as_json=as_json)
+            _watch_status(client, interval_seconds, max_lag_seconds, as_json=as_json)
         return
-    status = collect_status(client)
+    status = collect_status(client, max_lag_seconds)
     print_result(status, format_status(status), as_json=as_json)
     if check and status.problems:
         raise SystemExit(1)
 
 
-def _watch_status(client: NetworkClient, interval_seconds: float, *, as_json: bool) -> NoReturn:
+def _watch_status(client: NetworkClient, interval_seconds: float, max_lag_seconds: float, *, as_json: bool) -> NoReturn:
     while True:
         try:
             client.discover_members()
-            status = collect_status(client)
+            status = collect_status(client, max_lag_seconds)
         except UnavailableError as error:
             status = NetworkStatus(time.time(), [], {}, [], {}, problems=[str(error)])
         if not as_json:
@@ -64,7 +79,7 @@ def _watch_status(client: NetworkClient, interval_seconds: float, *, as_json: bo
 def format_status(status: NetworkStatus) -> str:
     tables = {
         "HUB,STATE,SEGMENTS,SYNC LAG,REPLICAS,STORED,CAP,FREE,UNDER-REPLICATED": _generate_hub_rows(status),
-        "SITE,STATE,REPORTED,SEGMENTS,OUTBOX,PREFETCH BACKLOG,CACHE,FREE": _generate_site_rows(status),
+        SITE_HEADER: _generate_site_rows(status),
         AGENT_HEADER: generate_agent_rows(status),
         "REJECTED BY,SEGMENT,REASON": _generate_rejection_rows(status),
     }
@@ -95,8 +110,10 @@ def _generate_site_rows(status: NetworkStatus) -> Iterator[Row]:
     for site in status.sites:
         yield (
             site.name,
-            site.state,
+            "silent" if site.name in status.silent_sites else site.state,
             format_age(status.site_report_times[site.name], status.time),
+            format_duration(site.download_lag_seconds),
+            format_duration(site.outbox_lag_seconds),
             site.segment_count,
             f"{site.outbox_count:,} ({format_size(site.outbox_bytes)})",
             site.prefetch_backlog_count,
@@ -112,7 +129,8 @@ def generate_agent_rows(status: NetworkStatus) -> Iterator[Row]:
     for site in status.sites:
         for agent in site.agents:
             age = format_age(agent.last_pull_time, status.time)
-            yield f"{site.name}/{agent.name}", age, agent.backlog_count, agent.uncommitted_count, agent.rejection_count
+            counts = agent.backlog_count, agent.uncommitted_count, agent.rejection_count
+            yield f"{site.name}/{agent.name}", age, format_duration(agent.lag_seconds), *counts
 
 
 def _generate_rejection_rows(status: NetworkStatus) -> Iterator[Row]:

@@ -10,16 +10,15 @@ from replayhub.client.fan_out import probe_each
 from replayhub.client.health import (
     ABANDONMENT_REMEDY,
     LOSS_REMEDY,
-    SLOW_LINK_REMEDY,
     collect_status,
     describe_abandonment,
     describe_incomplete_count,
-    describe_link,
     describe_losses,
     describe_single_copies,
     describe_storage_faults,
     find_disk_problems,
 )
+from replayhub.client.lag import describe_download_lag, describe_link, suggest_link_remedy
 from replayhub.client.network import NetworkClient, describe_state
 from replayhub.client.saving_checks import find_outbox_problems, find_saving_problems
 from replayhub.errors import ReplayHubError
@@ -34,6 +33,7 @@ from replayhub.units import format_age, format_count, format_duration, format_si
 DAY_SECONDS = 86_400
 EXPIRY_WARNING_SECONDS = 14 * DAY_SECONDS
 DISK_WARNING_SECONDS = 14 * DAY_SECONDS
+LAG_WARNING_SECONDS = 30.0
 RECOVERY_REMEDY = (
     "Start the hubs that it waits for, or remove a lost one with 'replayhub hub remove --dead --abandon-last-copies'."
 )
@@ -109,6 +109,7 @@ def diagnose_network(kit: Kit, timeout_seconds: float) -> Iterator[Finding]:
         else:
             yield from _check_node(sites[name])
             yield from _check_site(sites[name])
+            yield from _check_lag(sites[name], status.silent_sites.get(name, 0.0))
 
 
 def explain_failure(level: Level, subject: str, error: str) -> Finding:
@@ -168,10 +169,18 @@ def _check_disk(node: HubStatus | SiteStatus) -> Finding:
     return Finding("warning" if is_low else "ok", "disk", node.name, detail, remedy)
 
 
+def _check_lag(site: SiteStatus, silent_seconds: float) -> Iterator[Finding]:
+    level: Level = "warning" if silent_seconds or site.download_lag_seconds > LAG_WARNING_SECONDS else "ok"
+    remedy = "Have the site run 'replayhub doctor'." if silent_seconds else suggest_link_remedy(site)
+    yield Finding(level, "lag", site.name, describe_download_lag(site, silent_seconds), remedy)
+    if site.outbox_lag_seconds > LAG_WARNING_SECONDS:
+        detail = f"Its oldest unsaved segment has waited {format_duration(site.outbox_lag_seconds)}."
+        yield Finding("warning", "lag", site.name, detail, "At the site, 'replayhub outbox list' shows why.")
+
+
 def _check_site(site: SiteStatus) -> Iterator[Finding]:
-    yield Finding(
-        "error" if site.is_link_too_slow else "ok", "bandwidth", site.name, describe_link(site), SLOW_LINK_REMEDY
-    )
+    level: Level = "error" if site.is_link_too_slow else "ok"
+    yield Finding(level, "bandwidth", site.name, describe_link(site), suggest_link_remedy(site))
     yield from (Finding("error", "outbox", *problem) for problem in find_outbox_problems(site))
     if site.abandoned_count:
         yield Finding("error", "copies", site.name, describe_abandonment(site), ABANDONMENT_REMEDY)

@@ -9,15 +9,16 @@ from replayhub.catalog.settings import Credential, Settings, SiteRegistration
 from replayhub.client.clocks import convert_report_times, find_clock_problems
 from replayhub.client.connection import Deadline
 from replayhub.client.fan_out import Outcomes
+from replayhub.client.lag import describe_download_lag, describe_link, suggest_link_remedy
 from replayhub.client.network import PROBE_TIMEOUT_SECONDS, NetworkClient, describe_state
 from replayhub.client.saving_checks import Problem, find_outbox_problems, find_saving_problems
 from replayhub.errors import UnavailableError
 from replayhub.store.cache import MIN_FREE_BYTES
 from replayhub.transport.kit import Kit
 from replayhub.transport.messages.status import MAX_REPORT_AGE_SECONDS, HubStatus, ReportedSite, SiteStatus
-from replayhub.units import format_duration, format_rate, format_size
+from replayhub.units import format_duration, format_size
 
-MAX_QUEUED_SECONDS = 300.0
+DEFAULT_MAX_LAG_SECONDS = 300.0
 FIRST_REPORT_SECONDS = 10.0
 POLL_INTERVAL_SECONDS = 0.5
 LOSS_REMEDY = "Start any stopped site, restore the files or publish them again. To give them up, prune their IDs."
@@ -25,7 +26,6 @@ ABANDONMENT_REMEDY = (
     "Start any stopped hub, or run 'replayhub hub import' for the removed ones. Otherwise pull the segments at a site "
     "that caches them and publish the files again, or prune their IDs."
 )
-SLOW_LINK_REMEDY = "Raise its bandwidth or download_rate_limit, or narrow prefetch_tasks in site.toml."
 
 
 class NetworkStatus(msgspec.Struct):
@@ -37,9 +37,10 @@ class NetworkStatus(msgspec.Struct):
     problems: list[str]
     suspended_sites: list[str] = []
     clock_problems: list[Problem] = []
+    silent_sites: dict[str, float] = {}  # By how many seconds each is overdue. Its download lag includes them.
 
 
-def collect_status(client: NetworkClient) -> NetworkStatus:
+def collect_status(client: NetworkClient, max_lag_seconds: float = DEFAULT_MAX_LAG_SECONDS) -> NetworkStatus:
     start_time = time.time()
     hubs, errors = outcomes = client.fetch_statuses()
     now = time.time()
@@ -47,15 +48,17 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
     for hub in hubs.values():
         convert_report_times(hub, start_time, now)
     reports = [ReportedSite(client.site_status, now)] if client.site_status else []
-    reports += sorted((report for hub in hubs.values() for report in hub.sites), key=lambda report: report.time)
+    reports += [report for hub in hubs.values() for report in hub.sites]
     get_state = client.settings.get_access_state
-    latest = {report.status.name: report for report in reports if get_state(report.status.name) == "active"}
+    latest = _merge_reports(report for report in reports if get_state(report.status.name) == "active")
     site_names = sorted({*client.settings.list_site_names(), *latest})
     problems = _list_replication_problems(outcomes)
     problems += [problem for hub in hubs.values() for problem in find_disk_problems(hub)]
     problems += [_describe_unlisted(hub) for hub in hubs.values() if hub.unlisted_count]
     problems += _find_cap_problems(hubs)
-    problems += [problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now)]
+    problems += [
+        problem for name in sorted(latest) for problem in _find_site_problems(latest[name], now, max_lag_seconds)
+    ]
     problems += [
         f"{name} has sent no valid report, so it is down, starting or recovering. Have it run 'replayhub doctor'."
         for name in site_names
@@ -66,12 +69,23 @@ def collect_status(client: NetworkClient) -> NetworkStatus:
         time=now,
         hubs=[msgspec.structs.replace(hub, sites=[]) for hub in hubs.values()],
         unreachable_hubs={name: str(error) for name, error in errors.items()},
-        sites=[latest[name].status for name in sorted(latest)],
+        sites=[latest[name].estimate_status(now) for name in sorted(latest)],
         site_report_times={name: latest[name].time if name in latest else None for name in site_names},
         problems=problems,
         clock_problems=clock_problems,
         suspended_sites=[name for name in site_names if get_state(name) == "suspended"],
+        silent_sites={name: seconds for name in sorted(latest) if (seconds := latest[name].get_overdue_seconds(now))},
     )
+
+
+def _merge_reports(reports: Iterable[ReportedSite]) -> dict[str, ReportedSite]:
+    """Return each site's latest report, with the shortest silence that any hub has observed."""
+    latest: dict[str, ReportedSite] = {}
+    for report in sorted(reports, key=lambda report: report.time):
+        silences = [item.silent_seconds for item in (report, latest.get(report.status.name)) if item]
+        report.silent_seconds = min((seconds for seconds in silences if seconds is not None), default=None)
+        latest[report.status.name] = report
+    return latest
 
 
 def wait_for_hubs(kit: Kit, timeout_seconds: float, show_progress: Callable[[str], None]) -> list[str]:
@@ -136,12 +150,6 @@ def _format_ids(total_count: int, named_ids: list[str]) -> str:
     return f"{total_count:,} ({' '.join(named_ids)}{' and more' if total_count > len(named_ids) else ''})"
 
 
-def describe_link(site: SiteStatus) -> str:
-    rate = site.download_bytes_per_second
-    measured = "has downloaded too little to measure its rate" if rate is None else f"downloads at {format_rate(rate)}"
-    return f"It needs {format_rate(site.output_bytes_per_second)} for the network's output, and {measured}."
-
-
 def _find_node_problems(node: HubStatus | SiteStatus) -> Iterator[str]:
     if node.is_catching_up:
         yield describe_state(node)
@@ -196,8 +204,10 @@ def _is_report_due(site_name: str, settings: Settings, hubs: Iterable[HubStatus]
     return any(hub.unreported_seconds.get(site_name, 0) > MAX_REPORT_AGE_SECONDS for hub in hubs)
 
 
-def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
-    site = report.status
+def _find_site_problems(
+    report: ReportedSite, now: float, max_lag_seconds: float = DEFAULT_MAX_LAG_SECONDS
+) -> Iterator[str]:
+    site = report.estimate_status(now)
     if now - report.time > MAX_REPORT_AGE_SECONDS:
         yield f"{site.name} last reported {format_duration(now - report.time)} ago."
         return
@@ -213,6 +223,8 @@ def _find_site_problems(report: ReportedSite, now: float) -> Iterator[str]:
     if site.held_count:
         yield f"{site.name} holds segments that match no schema: {site.held_count:,}. See 'replayhub outbox list'."
     if site.is_link_too_slow and site.prefetch_backlog_count:
-        yield f"{site.name} cannot keep up. {describe_link(site)} {SLOW_LINK_REMEDY}"
-    if site.oldest_queued_time and now - site.oldest_queued_time > MAX_QUEUED_SECONDS:
-        yield f"{site.name} has a segment that is unsaved after {format_duration(now - site.oldest_queued_time)}."
+        yield f"{site.name} cannot keep up. {describe_link(site)} {suggest_link_remedy(site)}"
+    if site.download_lag_seconds > max_lag_seconds:
+        yield describe_download_lag(site, report.get_overdue_seconds(now))
+    if site.outbox_lag_seconds > max_lag_seconds:
+        yield f"{site.name} has a segment that is unsaved after {format_duration(site.outbox_lag_seconds)}."

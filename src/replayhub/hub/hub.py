@@ -412,8 +412,14 @@ class Hub(Node):
             pending_record_count=count_missing(heads, self.catalog.pending_heads),
             sync_lag={link.name: count_missing(link.heads, heads) for link in self.links if link.heads is not None},
             unreported_seconds=unreported_seconds if principal.role == "operator" else {},
-            sites=self.reports.list_sites() if principal.role == "operator" else [],
+            sites=self._list_reported_sites() if principal.role == "operator" else [],
         )
+
+    def _list_reported_sites(self) -> list[status.ReportedSite]:
+        return [
+            msgspec.structs.replace(report, silent_seconds=self.clock.get_silent_seconds(report.status.name))
+            for report in self.reports.list_sites()
+        ]
 
     def _list_storage_faults(self) -> list[str]:
         faults = self.task_monitor.list_faults()

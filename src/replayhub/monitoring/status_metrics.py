@@ -40,10 +40,13 @@ DESCRIPTIONS = {
     "outbox_bytes": "Size of the unsaved segments.",
     "outbox_capacity_bytes": "The site's outbox_size.",
     "outbox_age_seconds": "Age of the oldest unsaved segment.",
+    "download_lag_seconds": "Age of the oldest segment that the site has yet to download, plus any time of silence.",
+    "download_backlog_bytes": "Stored size of the segments that the site has yet to download.",
     "prefetch_backlog_segments": "Segments that the site has queued for download.",
     "download_capacity_bytes_per_second": "The site's recent download rate while it was downloading.",
     "downloaded_bytes_total": "Bytes that the site received from hubs.",
     "agent_backlog_segments": "An upper bound on the agent's unlearned segments.",
+    "agent_lag_seconds": "Age of the oldest segment that no pull of the agent has passed.",
     "agent_rejected_segments": "Segments that the agent has rejected.",
     "agent_last_pull_timestamp_seconds": "When the agent last pulled.",
     "admission_active": "Transfers that hold a slot of the pool.",
@@ -59,7 +62,7 @@ class Sample(NamedTuple):
 
 def generate_samples(status: HubStatus | SiteStatus, now: float) -> Iterator[Sample]:
     labels = {"node": status.name, "role": "hub" if isinstance(status, HubStatus) else "site"}
-    values = _get_hub_values(status) if isinstance(status, HubStatus) else _get_site_values(status, now)
+    values = _get_hub_values(status) if isinstance(status, HubStatus) else _get_site_values(status)
     yield from (Sample(name, value, labels) for name, value in (_get_common_values(status) | values).items())
     yield from (Sample("link_up", link.is_up, labels | {"peer": link.name}) for link in status.links)
     if isinstance(status, HubStatus):
@@ -67,13 +70,17 @@ def generate_samples(status: HubStatus | SiteStatus, now: float) -> Iterator[Sam
         for name, seconds in status.unreported_seconds.items():
             yield Sample("report_age_seconds", seconds, {"node": name, "role": "site"})
         for report in status.sites:
-            yield Sample("report_age_seconds", now - report.time, {"node": report.status.name, "role": "site"})
+            site, site_labels = report.estimate_status(now), {"node": report.status.name, "role": "site"}
+            yield Sample("report_age_seconds", now - report.time, site_labels)
             if now - report.time <= MAX_REPORT_AGE_SECONDS:  # An older one would contradict other hubs' reports.
-                yield from generate_samples(report.status, report.site_time or report.time)
+                yield from generate_samples(site, now)
+            else:
+                yield Sample("download_lag_seconds", site.download_lag_seconds, site_labels)
     else:
         for agent in status.agents:
             agent_labels = labels | {"agent": agent.name}
             yield Sample("agent_backlog_segments", agent.backlog_count, agent_labels)
+            yield Sample("agent_lag_seconds", agent.lag_seconds, agent_labels)
             yield Sample("agent_rejected_segments", agent.rejection_count, agent_labels)
             yield Sample("agent_last_pull_timestamp_seconds", agent.last_pull_time, agent_labels)
 
@@ -112,7 +119,7 @@ def _get_hub_values(hub: HubStatus) -> dict[str, float | None]:
     }
 
 
-def _get_site_values(site: SiteStatus, now: float) -> dict[str, float | None]:
+def _get_site_values(site: SiteStatus) -> dict[str, float | None]:
     return {
         "outbox_segments": site.outbox_count,
         "outbox_held_segments": site.held_count,
@@ -120,7 +127,9 @@ def _get_site_values(site: SiteStatus, now: float) -> dict[str, float | None]:
         "outbox_unreadable_segments": site.outbox_faults.unreadable_count,
         "outbox_bytes": site.outbox_bytes,
         "outbox_capacity_bytes": site.outbox_capacity_bytes,
-        "outbox_age_seconds": max(0.0, now - (site.oldest_queued_time or now)),
+        "outbox_age_seconds": site.outbox_lag_seconds,
+        "download_lag_seconds": site.download_lag_seconds,
+        "download_backlog_bytes": site.download_backlog_bytes,
         "prefetch_backlog_segments": site.prefetch_backlog_count,
         "download_capacity_bytes_per_second": site.download_bytes_per_second,
         "downloaded_bytes_total": site.downloaded_bytes,

@@ -56,6 +56,10 @@ class NetworkClock:
         now, readings = get_time(), self._site_readings.items()
         return {name: time + now - received for name, (time, received) in readings if _is_recent(received)}
 
+    def get_silent_seconds(self, site_name: str) -> float | None:
+        """Return the time since the site's latest sync, or None if this process has received none."""
+        return get_time() - reading[1] if (reading := self._site_readings.get(site_name)) else None
+
     def _list_hub_times(self) -> list[float]:
         times = [self._get_wall_time()]
         for link in self._links:

@@ -16,7 +16,7 @@ from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.segment.verifier import SegmentVerifier
-from replayhub.site.agents.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted
+from replayhub.site.agents.agent_status import MAX_SAMPLE_SIZE, count_backlog, count_uncommitted, measure_lag
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import Cursor, CursorStore
 from replayhub.site.agents.own_segments import OwnSegments
@@ -28,6 +28,7 @@ from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.delivery import prefetch
 from replayhub.site.delivery.backlog import Backlogs
 from replayhub.site.delivery.demand import AgentDemand
+from replayhub.site.delivery.download_lag import measure_backlog
 from replayhub.site.delivery.prune_feed import list_prunes
 from replayhub.site.delivery.pull_requests import Deliverer
 from replayhub.site.delivery.reader_requests import ReaderRequests
@@ -331,6 +332,8 @@ class Site(Node):
         rates = self.fetcher.meter.get_bytes_per_second(), self.options.download_bytes_per_second
         has_started = self.mirror.has_caught_up and is_registered(self)
         unanswered_names = self.rollback_check.list_unanswered_hubs()
+        backlog = measure_backlog(self.prefetcher.queue.list_unfinished_groups(), self.cache, self.clock.get_time())
+        queued_time = min((entry.time for entry in self.outbox.entries.values()), default=None)
         return status.SiteStatus(
             **self.get_common_status(),
             state="recovering" if self.disk.is_recovering else "ready" if has_started else "starting",
@@ -342,7 +345,10 @@ class Site(Node):
             held_count=len(self.outbox.entries.keys() & self.egress.held_ids),
             output_bytes_per_second=self.output_meter.get_bytes_per_second(),
             download_bytes_per_second=min(filter(None, rates), default=None),
-            oldest_queued_time=min((entry.time for entry in self.outbox.entries.values()), default=None),
+            oldest_queued_time=queued_time,
+            outbox_lag_seconds=max(0.0, self.environment.get_wall_time() - queued_time) if queued_time else 0.0,
+            download_lag_seconds=backlog.lag_seconds,
+            download_backlog_bytes=backlog.stored_bytes,
             prefetch_backlog_count=len(self.prefetcher.queue),
             abandoned_count=len(self.reporter.abandoned.adds),
             abandoned_ids=[add.id for add in self.reporter.abandoned.adds[: status.MAX_NAMED_LOST_COUNT]],
@@ -360,4 +366,5 @@ class Site(Node):
             uncommitted_count=count_uncommitted(self.catalog, cursor, sample_size),
             last_pull_time=cursor.last_pull_time,
             rejections=cursor.rejections,
+            lag_seconds=measure_lag(self.catalog, cursor, sample_size, self.clock.get_time()),
         ).limit_reasons(MAX_STATUS_REASON_BYTES // len(self.cursors.by_agent))

@@ -1,4 +1,4 @@
-"""Counts an agent's backlog and uncommitted segments, in bounded time."""
+"""Measures an agent's backlog, lag and uncommitted segments, in bounded time."""
 
 import math
 
@@ -6,6 +6,7 @@ from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import decode_add
 from replayhub.catalog.view import CatalogView
 from replayhub.site.agents.cursors import Cursor
+from replayhub.site.catalog.group_index import split_by_stream
 
 MAX_SAMPLE_SIZE = 4096  # The adds that one status reads, for all agents together.
 
@@ -15,6 +16,22 @@ def count_backlog(catalog: CatalogView, cursor: Cursor) -> int:
     if cursor.last_pull_time is None:
         return 0
     return catalog.add_positions.difference_cardinality(cursor.delivered.get_scanned())
+
+
+def measure_lag(catalog: CatalogView, cursor: Cursor, max_sample_size: int, now: float) -> float:
+    """Return the age of the oldest live segment of the backlog. Pruned adds before it can make the result too low."""
+    if cursor.last_pull_time is None:
+        return 0.0
+    backlog = catalog.add_positions - cursor.delivered.get_scanned()
+    # Each stream is in the order of time, so its first live add is its oldest.
+    streams, oldest_time = split_by_stream(backlog), now
+    for indexes in streams[:max_sample_size]:
+        step = math.ceil(len(indexes) / max(1, max_sample_size // len(streams)))
+        for position in (backlog[index] for index in indexes[::step]):
+            if body := catalog.read_intact([position]).get(position):
+                oldest_time = min(oldest_time, decode_add(body).time)
+                break
+    return now - oldest_time
 
 
 def count_uncommitted(catalog: CatalogView, cursor: Cursor, max_sample_size: int) -> int:

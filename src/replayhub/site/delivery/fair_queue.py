@@ -29,8 +29,11 @@ class FairQueue(Generic[T]):
         task = next(iter(self._groups))
         return self.pop_group(task, next(iter(self._groups[task])), newest=newest)
 
+    def list_groups(self) -> list[deque[T]]:
+        return [items for sites in self._groups.values() for items in sites.values()]
+
     def list_first_items(self) -> list[T]:
-        return [items[0] for sites in self._groups.values() for items in sites.values()]
+        return [items[0] for items in self.list_groups()]
 
     def pop_group(self, task: str, site: str, *, newest: bool = False) -> T:
         sites = self._groups.pop(task)

@@ -121,7 +121,8 @@ class Prefetcher:
         job = self.queue.pop(self._needs.get_prefetch_order())
         if not self._is_worth_prefetching(job.add):
             return  # A pull downloads it if it is needed after all. Waiting would block the other jobs.
-        is_finished = await self._download(job, lambda: has_slow_upload(math.inf))
+        with self.queue.track_running([job]):
+            is_finished = await self._download(job, lambda: has_slow_upload(math.inf))
         if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
             await asyncio.sleep(RETRY_SECONDS)
             self.queue.push(job._replace(attempt_count=job.attempt_count + 1))

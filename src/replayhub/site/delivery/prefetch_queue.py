@@ -1,6 +1,7 @@
 """The order in which a site downloads new segments ahead of its agents' pulls."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
 from replayhub.catalog.records import Add
@@ -26,12 +27,25 @@ class PrefetchQueue:
         self._is_requested = is_requested
         self._requested: FairQueue[Job] = FairQueue(MAX_GROUP_LENGTH)
         self._others: FairQueue[Job] = FairQueue(MAX_GROUP_LENGTH)
+        self._running: list[Collection[Job]] = []
 
     def __len__(self) -> int:
         return len(self._requested) + len(self._others)
 
     def __bool__(self) -> bool:
         return bool(self._requested or self._others)
+
+    @contextlib.contextmanager
+    def track_running(self, jobs: Collection[Job]) -> Iterator[None]:
+        """Within the block, `jobs` count towards the site's lag, although they have left the queue."""
+        self._running.append(jobs)
+        try:
+            yield
+        finally:
+            self._running.remove(jobs)
+
+    def list_unfinished_groups(self) -> list[Collection[Job]]:
+        return [*self._running, *self._requested.list_groups(), *self._others.list_groups()]
 
     def push(self, job: Job) -> None:
         queue = self._requested if self._is_requested(job.add) else self._others

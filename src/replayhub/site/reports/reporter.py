@@ -44,6 +44,7 @@ class Reporter:
         self._last_time = -math.inf
         self._retry_time = -math.inf
         self._last_commit_count = 0
+        self._has_reported_lag = False  # A download ends without a commit, so the hubs would keep showing its lag.
         self._last_urgent_state: object = None
         self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
         self._exporter = CursorExporter(node.catalog)
@@ -67,7 +68,7 @@ class Reporter:
         agent_sessions = [cursor.session and cursor.session.id for cursor in self._cursors.by_agent.values()]
         abandoned_hubs = node.catalog.settings.list_abandoned_hub_names()
         urgent_state = agent_sessions, self._tokens.revoked_hashes, self.get_mirror_error(), abandoned_hubs
-        is_busy = node.database.commit_count != self._last_commit_count
+        is_busy = self._has_reported_lag or node.database.commit_count != self._last_commit_count
         is_due = get_time() - self._last_time >= (BUSY_INTERVAL_SECONDS if is_busy else IDLE_INTERVAL_SECONDS)
         if is_due or urgent_state != self._last_urgent_state:
             self._last_time, self._last_commit_count = get_time(), node.database.commit_count
@@ -99,6 +100,7 @@ class Reporter:
     ) -> list[HubLink]:
         """Return those of `links` that answered."""
         report = await self._create_report()
+        self._has_reported_lag = report.status.download_lag_seconds > 0
         answered_links = []
 
         async def send_to_hub(link: HubLink) -> None:

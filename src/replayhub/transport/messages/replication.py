@@ -104,7 +104,7 @@ MAX_REMOVED_ID_COUNT = 8  # Of each kind, for one agent name.
 SHORT_SESSION_ID_LENGTH = 12
 MAX_MIRRORED_BYTES = 4 * 1024 * 1024  # Of all the dot sets in one report.
 MAX_REPORTED_STATUS_BYTES = 512 * 1024
-MAX_REPORT_BYTES = 6 * 1024 * 1024  # More than the sum of all parts at their limits.
+MAX_REPORT_BYTES = 7 * 1024 * 1024  # More than the sum of all parts at their limits.
 
 PortableSets = Annotated[dict[Name, bytes], msgspec.Meta(max_length=MAX_AGENT_COUNT)]  # Dot sets by agent name.
 

@@ -6,15 +6,19 @@ import msgspec
 
 from replayhub.catalog.records import Add
 from replayhub.names import Name, SegmentId
-from replayhub.transport.messages.base import Names, Request, Timestamp
+from replayhub.transport.messages.base import Count, Names, Request, Timestamp
 
 MAX_REPORT_AGE_SECONDS = 300.0
+MAX_SILENT_SECONDS = 15.0  # A site syncs every 3 s, and reports every 5 s while its downloads are behind.
+MAX_IDLE_REPORT_AGE_SECONDS = 75.0  # An idle site reports every 60 s.
+MIN_RATE_LAG_SECONDS = 30.0  # A shorter backlog may be one burst, which says nothing about the rate of the feed.
 MAX_AGENT_COUNT = 1000
 MAX_REJECTION_COUNT = 1000  # Of one agent.
 MAX_LINK_COUNT = 256
 MAX_REPORTED_REASON_BYTES = 128 * 1024  # Of one site, segment IDs included.
 MAX_NAMED_LOST_COUNT = 20
 
+LagSeconds = Annotated[float, msgspec.Meta(ge=0, le=1e13)]
 NodeState = Literal["starting", "recovering", "ready", "leaving", "drained"]
 
 
@@ -37,6 +41,7 @@ class AgentStatus(msgspec.Struct):
     last_pull_time: Timestamp | None
     rejections: Annotated[dict[_RejectedId, str], msgspec.Meta(max_length=MAX_REJECTION_COUNT)]  # The latest reasons.
     rejection_count: int = 0
+    lag_seconds: LagSeconds = 0.0  # The age of the oldest live segment of the backlog.
 
     def __post_init__(self) -> None:
         self.rejection_count = max(self.rejection_count, len(self.rejections))
@@ -92,6 +97,9 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     storage_faults: Annotated[list[str], msgspec.Meta(max_length=16)] = []  # Sentences on failing file operations.
     abandoned_count: int = 0  # Listed here and by no reachable hub, after an unchecked removal. A lower bound.
     abandoned_ids: Annotated[list[SegmentId], msgspec.Meta(max_length=MAX_NAMED_LOST_COUNT)] = []
+    download_lag_seconds: LagSeconds = 0.0  # The age of the oldest segment that the site has yet to prefetch.
+    download_backlog_bytes: Count = 0  # The stored size of those segments.
+    outbox_lag_seconds: LagSeconds = 0.0  # The age of the oldest unsaved segment.
 
     def limit_reasons(self) -> "SiteStatus":
         """Return a copy in which the agents with rejections have equal shares of MAX_REPORTED_REASON_BYTES."""
@@ -99,15 +107,49 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
         return msgspec.structs.replace(self, agents=[agent.limit_reasons(share_bytes) for agent in self.agents])
 
     @property
+    def feed_bytes_per_second(self) -> float:
+        """The rate that the site needs. A day's mean hides a recent rise, but the backlog arrived within the lag."""
+        is_measurable = self.download_lag_seconds >= MIN_RATE_LAG_SECONDS
+        backlog_rate = self.download_backlog_bytes / self.download_lag_seconds if is_measurable else 0.0
+        return max(self.output_bytes_per_second, backlog_rate)
+
+    @property
     def is_link_too_slow(self) -> bool:
         rate = self.download_bytes_per_second
-        return rate is not None and rate < self.output_bytes_per_second
+        return rate is not None and rate < self.feed_bytes_per_second
 
 
 class ReportedSite(msgspec.Struct):
     status: SiteStatus
     time: float  # When the hub received it.
     site_time: float | None = None  # When the site created it, by the site's clock, like the times in `status`.
+    silent_seconds: float | None = None  # Since the site's latest sync with the hub's present process, if it had one.
+
+    def get_overdue_seconds(self, now: float) -> float:
+        """Return for how long the site may have been falling behind without reporting it, or 0 if it is on time."""
+        age_seconds = now - self.time
+        if age_seconds > MAX_IDLE_REPORT_AGE_SECONDS:
+            return age_seconds
+        silent_seconds = age_seconds if self.silent_seconds is None else min(age_seconds, self.silent_seconds)
+        return silent_seconds if silent_seconds > MAX_SILENT_SECONDS else 0.0
+
+    def estimate_status(self, now: float) -> SiteStatus:
+        """Return `status` with its lags at `now`. A site that is overdue counts as having made no progress."""
+        site, age_seconds, overdue_seconds = self.status, now - self.time, self.get_overdue_seconds(now)
+        # The end of an upload or a pull causes a report, so without one, the same segments are still waiting.
+        waited_seconds = age_seconds if age_seconds > MAX_SILENT_SECONDS else 0.0
+        agents = [
+            msgspec.structs.replace(agent, lag_seconds=agent.lag_seconds + waited_seconds)
+            if agent.lag_seconds
+            else agent
+            for agent in site.agents
+        ]
+        return msgspec.structs.replace(
+            site,
+            download_lag_seconds=site.download_lag_seconds + overdue_seconds,
+            outbox_lag_seconds=site.outbox_lag_seconds + (waited_seconds if site.outbox_count else 0.0),
+            agents=agents,
+        )
 
 
 class RetentionStatus(msgspec.Struct):
