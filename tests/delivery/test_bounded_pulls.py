@@ -115,10 +115,10 @@ def test_pull_waits_for_a_first_matching_segment(world):
 def test_slow_learner_keeps_its_round_time_on_fresh_data_of_every_group(world, save_segment, download_seconds):
     """With the slow link, each download outlasts a pull, and a newer segment of its group arrives meanwhile."""
 
-    async def fetch_slowly(segment_id, *arguments):
+    async def fetch_slowly(segment_id, *arguments, **options):
         if segment_id not in world.site.node.cache:
             await asyncio.sleep(download_seconds)
-        await fetch_segment(segment_id, *arguments)
+        await fetch_segment(segment_id, *arguments, **options)
 
     fetcher, agent, learned = world.site.node.fetcher, world.open_agent(), []
     fetch_segment, fetcher.fetch_segment = fetcher.fetch_segment, fetch_slowly

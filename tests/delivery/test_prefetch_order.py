@@ -19,7 +19,7 @@ TASKS = ["liver"] * 4 + ["spleen"] * 2
     ],
 )
 def test_prefetch_order(world, save_segment, pull_options, lag_seconds, expected_indexes):
-    async def record_fetch(segment_id, _should_suspend):
+    async def record_fetch(segment_id, _should_suspend, **_options):
         fetched_ids.append(segment_id)
         await asyncio.sleep(0 if is_link_up else lag_seconds + 10)
 

@@ -1,12 +1,9 @@
-"""Open faults of `download_rate_limit`."""
-
-import pytest
+"""`download_rate_limit` limits the bytes on the link, and not only their average."""
 
 from tests.harness import wait_until
 from tests.harness.stored_files import create_transitions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="BU1: receive buffers fill before the limit applies")
 def test_download_rate_limit_holds_on_the_wire(start_network):
     network = start_network(2, 2, use_proxy=True, site_config={"download_rate_limit": "1 kB/s"})
     (site := network.sites[1]).kill()
