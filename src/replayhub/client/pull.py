@@ -9,7 +9,7 @@ from typing import Self
 from msgspec import structs
 
 from replayhub.client.connection import MAX_RETRY_SECONDS, Deadline, clamp_socket_timeout
-from replayhub.client.segments import MIN_READ_TIMEOUT_SECONDS, Segment, read_segment
+from replayhub.client.segments import MIN_READ_TIMEOUT_SECONDS, Segment, has_lease, load_cached_file, read_segment
 from replayhub.client.session_channel import SessionChannel
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.transport.messages.agent import MAX_PULL_BATCH_SIZE, CountPending, Delivery, Pull, PullBatch, PullOrder
@@ -173,18 +173,14 @@ class PullIterator(Iterator[Segment]):
 
     def _open_deliveries(self) -> Iterator[Segment]:
         """Yield the readable deliveries. Each is opened only in its turn, so one pruned meanwhile is dropped."""
-        unyielded, channel = self._session.unyielded, self._channel.connection.channel
-        read_timeout_seconds = clamp_socket_timeout(self._options.timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
+        unyielded = self._session.unyielded
         for delivery in self._list_deliveries():
             if self._has_ended:
                 return
             if delivery.segment.id not in unyielded or delivery.segment.id in self._session.published_ids:
                 continue
             try:
-                # P5: the site deletes a pruned segment's file in the background, so only its catalog is authoritative.
-                request = LocateSegment(delivery.segment.id, self._session.agent_name, self._session.id)
-                location = channel.call(request, read_timeout_seconds)
-                data = read_segment(channel, location, read_timeout_seconds)
+                data = self._read_delivery(delivery)
             except SegmentPrunedError:
                 del unyielded[delivery.segment.id]  # A commit may cover it: no agent can ever be handed it again.
             except UnreachableError:
@@ -193,3 +189,12 @@ class PullIterator(Iterator[Segment]):
                 continue  # R17: it stays unyielded, so no commit covers it.
             else:
                 yield Segment(delivery.segment, data, redelivered=delivery.redelivered, is_pulled=True)
+
+    def _read_delivery(self, delivery: Delivery) -> memoryview:
+        """P5: the site deletes a pruned segment's file in the background, so a lease or a response must confirm it."""
+        channel = self._channel.connection.channel
+        if has_lease(channel, delivery) and (data := load_cached_file(delivery)):
+            return data
+        timeout_seconds = clamp_socket_timeout(self._options.timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
+        request = LocateSegment(delivery.segment.id, self._session.agent_name, self._session.id)
+        return read_segment(channel, channel.call(request, timeout_seconds), timeout_seconds)

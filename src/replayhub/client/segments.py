@@ -12,6 +12,7 @@ from replayhub.client.resident_memory import load_resident
 from replayhub.errors import InvalidSegmentError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import decode_arrays
 from replayhub.segment.verifier import SegmentVerifier
+from replayhub.store.leases import is_lease_held
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.reader import LocateSegment
@@ -67,24 +68,37 @@ class ReadProgress:
             self._deadline.restart_timer()
 
 
-def read_segment(
-    channel: BlockingChannel, delivery: Delivery, timeout_seconds: float, progress: ReadProgress | None = None
-) -> memoryview:
-    """Return the bytes of a segment, from the site's file if that is intact.
+def has_lease(channel: BlockingChannel, delivery: Delivery) -> bool:
+    """Return whether the site is running on this host, and would answer a `LocateSegment` for `delivery` now."""
+    if delivery.lease_number is None or not channel.kit.memory_map:
+        return False
+    return is_lease_held(delivery.path.rsplit("/", 2)[0], delivery.lease_number)
+
+
+def load_cached_file(delivery: Delivery) -> memoryview | None:
+    """Return the bytes of the site's file, if that is intact.
 
     R7: the site's hash does not cover a page that was evicted and read from the disk again, and no process can tell
     whether another one has caused that. So the bytes are first made resident, and then hashed. Only damage can have
     changed them since the site checked the ID, so its XXH3 hash from that pass suffices.
     """
+    # The file is absent on another host, and after its eviction or prune.
+    with contextlib.suppress(OSError), io.FileIO(delivery.path) as file:
+        status = os.fstat(file.fileno())
+        if (status.st_size, status.st_ctime_ns) == (delivery.segment.size, delivery.changed_ns):
+            data = load_resident(file, status.st_size)
+            if xxh3_128_hexdigest(data) == delivery.xxh3:
+                return data
+    return None
+
+
+def read_segment(
+    channel: BlockingChannel, delivery: Delivery, timeout_seconds: float, progress: ReadProgress | None = None
+) -> memoryview:
+    """Return the bytes of a segment, from the site's file or else over HTTPS."""
     entry = delivery.segment
-    if channel.kit.memory_map:
-        # The file is absent on another host, and after its eviction or prune.
-        with contextlib.suppress(OSError), io.FileIO(delivery.path) as file:
-            status = os.fstat(file.fileno())
-            if (status.st_size, status.st_ctime_ns) == (entry.size, delivery.changed_ns):
-                data = load_resident(file, entry.size)
-                if xxh3_128_hexdigest(data) == delivery.xxh3:
-                    return data
+    if channel.kit.memory_map and (data := load_cached_file(delivery)):
+        return data
     while True:
         request_deadline = Deadline(timeout_seconds)
         try:

@@ -50,6 +50,7 @@ from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
+from replayhub.store.leases import DirectoryLeases
 from replayhub.store.line_file import LineFile
 from replayhub.store.volume import DiskError
 from replayhub.store.zstd_contexts import release_idle_contexts
@@ -312,7 +313,10 @@ class _NodeProcess:
         cache_volume = DiskVolume(data.path / "cache", is_durable=False)
         data.database_path.touch(mode=0o600)  # It holds a key. SQLite gives its other files the same mode.
         migrate_catalog(data.database_path)
-        with contextlib.closing(self._open_database()) as database:
+        with (
+            contextlib.closing(self._open_database()) as database,
+            contextlib.closing(DirectoryLeases(cache_volume.root)) as cache_leases,
+        ):
             self._ownership.check_database(database)
             restore_quarantined_files(durable_volume, None if self._ownership.is_hub else read_unsaved_sizes(database))
             is_disk_stale = is_directory_stale(data.path, data.marker, database.commit_count)
@@ -331,4 +335,5 @@ class _NodeProcess:
                 random=random.SystemRandom(),
                 damaged_database=self._damaged_database,
                 egress_log=LineFile(self._directory.egress_log_path),
+                cache_leases=cache_leases,
             )

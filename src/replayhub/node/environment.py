@@ -49,6 +49,14 @@ class LineLog(Protocol):
         """Return some of the lines from byte `offset` on, with their line ends, or none at the end of the log."""
 
 
+class LeaseLocks(Protocol):
+    """Numbered locks that other processes on this host can test. No method blocks."""
+
+    def acquire_lease(self, number: int) -> bool: ...
+
+    def release_lease(self, number: int) -> None: ...
+
+
 @dataclass(frozen=True)
 class Environment:
     database: Database
@@ -63,6 +71,7 @@ class Environment:
     random: random.Random
     damaged_database: SalvageSource | None = None  # None if a damaged database is deleted instead of kept.
     egress_log: LineLog | None = None  # A site records its uploads there. It outlasts the loss of the data directory.
+    cache_leases: LeaseLocks | None = None  # On the root of `cache_volume`.
 
     def create_nonce(self) -> int:
         return self.random.randrange(1, 2**63)

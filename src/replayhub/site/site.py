@@ -27,6 +27,7 @@ from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.delivery import prefetch
 from replayhub.site.delivery.backlog import Backlogs
+from replayhub.site.delivery.batch_leases import BatchLeases
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.download_lag import measure_backlog
 from replayhub.site.delivery.prune_feed import list_prunes
@@ -84,7 +85,9 @@ class Site(Node):
         self.catalog.find_replacements = ImportedAdds(self.catalog).find_replacements
         self.lost_segments = LostSegments(self)
         self.outbox = Outbox(self, options.outbox_bytes)
-        self.agent_tokens = AgentTokens(self, options.agent_token_hash)
+        self._leases = BatchLeases(environment, self.cache, lambda: self.is_ready)
+        self.catalog.prune_listeners.append(self._leases.apply_prunes)
+        self.agent_tokens = AgentTokens(self, options.agent_token_hash, self._leases.release_all)
         self._export_policy = ExportPolicy(self.catalog, options.export_schemas)
         self.egress = Egress(self, self.outbox, self._export_policy)
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
@@ -97,7 +100,9 @@ class Site(Node):
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
-        self.deliverer = Deliverer(self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments, index)
+        self.deliverer = Deliverer(
+            self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments, index, self._leases
+        )
         self._backlogs = Backlogs(
             environment, self.catalog, index, self.cursors, self.sessions, needs, self.deliverer.end_pull
         )
@@ -195,6 +200,7 @@ class Site(Node):
             ),
             self.egress.release_held_entries(),
             repeat_forever(self.group_index.index_ahead),
+            repeat_forever(lambda: self._leases.release_on_rollback(self.links.changed)),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
             *(repeat_forever(self.uploader.retry_next) for _ in range(RETRY_CONCURRENCY)),
@@ -304,7 +310,10 @@ class Site(Node):
         return result
 
     async def _handle_remove_agent(self, principal: Principal, request: safety.RemoveAgent) -> Empty:
-        await self.sessions.handle_remove(principal, request)
+        try:
+            await self.sessions.handle_remove(principal, request)
+        finally:  # A cancelled write still completes.
+            self._leases.release_lease(request.agent)
         await self.reporter.sync_reports()  # A restored site learns of the removal from a report without the agent.
         return Empty()
 

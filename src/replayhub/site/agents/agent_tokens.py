@@ -1,6 +1,7 @@
 """Authenticates agents. Replaced tokens are remembered, so that a restored backup cannot make one valid again."""
 
 import hmac
+from collections.abc import Callable
 
 from replayhub.errors import AuthenticationError, UnavailableError
 from replayhub.node.base import Node
@@ -10,9 +11,10 @@ from replayhub.transport.tokens import hash_token
 
 
 class AgentTokens:
-    def __init__(self, node: Node, token_hash: str) -> None:
+    def __init__(self, node: Node, token_hash: str, on_revocation: Callable[[], None]) -> None:
         self.revoked_hashes = node.database.get_value("revoked_agent_tokens", list[str]) or []
         self._node = node
+        self._on_revocation = on_revocation
         self._database = node.database
         self._current_hash = self._initial_hash = token_hash
 
@@ -58,4 +60,5 @@ class AgentTokens:
 
     async def _store_hashes(self, token_hashes: list[str]) -> None:
         self.revoked_hashes = list(dict.fromkeys(token_hashes))[-MAX_REVOKED_TOKEN_COUNT:]
+        self._on_revocation()
         await self._database.set_value("revoked_agent_tokens", self.revoked_hashes)

@@ -16,6 +16,7 @@ from replayhub.site.agents.cursors import Cursor, CursorStore, Session
 from replayhub.site.agents.sessions import SKIPPED_KEY, Sessions
 from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.catalog.lost_segments import LostSegments
+from replayhub.site.delivery.batch_leases import BatchLeases
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.lost_positions import LostPositions
 from replayhub.site.delivery.prefetch import RETRY_SECONDS, Prefetcher
@@ -47,7 +48,9 @@ class Deliverer:
         needs: AgentDemand,
         lost_ids: LostSegments,
         index: GroupIndex,
+        leases: BatchLeases,
     ) -> None:
+        self._leases = leases
         self._node = node
         self._cursors = cursors
         self._sessions = sessions
@@ -160,7 +163,9 @@ class Deliverer:
         else:
             self._cursors.by_agent[cursor.agent] = cursor  # Skipped positions need no write: a later scan finds them.
         scan.mark_delivered(batch)
-        return [self._create_delivery(item.add, is_redelivered=flags[key]) for key, item in batch.items()]
+        deliveries = [self._create_delivery(item.add, is_redelivered=flags[key]) for key, item in batch.items()]
+        self._leases.grant_lease(cursor.agent, deliveries)
+        return deliveries
 
     def _repeat_batch(self, cursor: Cursor, session: Session, pull_filter: PullFilter) -> PullBatch:
         def rank_add(add: Add) -> tuple[bool, float]:

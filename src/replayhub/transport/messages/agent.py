@@ -106,6 +106,7 @@ class Delivery(msgspec.Struct, gc=False):
     changed_ns: int | None  # The change time (st_ctime) that the file had when the site verified it.
     downloaded_bytes: int = 0  # In a response to `LocateSegment`: the progress of the site's running download.
     xxh3: str | None = None  # With `changed_ns`: the XXH3-128 hash of the bytes whose ID the site verified.
+    lease_number: int | None = None  # While the site holds it (`store.leases`), a pull needs no `LocateSegment`.
 
 
 class PullBatch(msgspec.Struct):
