@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from benchmarks.scale import agent, cap_lag, damage, outage, partition, payloads, prune, restart, storm
+from benchmarks.scale import agent, cap_lag, damage, join, outage, partition, payloads, prune, restart, storm
 from benchmarks.scale.network import Scale, VerificationError
 
 SCENARIOS = {
@@ -15,6 +15,7 @@ SCENARIOS = {
     "return-after-partition": outage.run_partition_scenario,
     "storm": storm.run_scenario,
     "restart": restart.run_scenario,
+    "join": join.run_scenario,
     "agent": agent.run_scenario,
     "payloads": payloads.run_scenario,
     "rebuild": payloads.run_rebuild_scenario,

@@ -80,6 +80,7 @@ async def _write_catalog(path: Path, segment_count: int, stream_count: int) -> N
             for start in range(first, stop, BATCH_SIZE):
                 numbers = range(start, min(stop, start + BATCH_SIZE))
                 await catalog.merge_runs([Run(stream, start - first + 1, list(map(_encode_add, numbers)))])
+        await catalog.id_index.flush_buffer()
 
 
 def build_catalog(cache_directory: Path, segment_count: int, stream_count: int) -> Path:

@@ -29,8 +29,9 @@ def test_interrupted_sync_fetches_the_remaining_records(monkeypatch, fault, batc
 
     https://github.com/ipfs-cluster/ipfs-cluster/issues/1007
     """
-    for constant in "POLL_ID_LIMIT", "SYNC_ID_LIMIT", "MAX_SYNC_ID_COUNT":
+    for constant in "POLL_ID_LIMIT", "SYNC_ID_LIMIT":
         monkeypatch.setattr(f"replayhub.hub.catalog.anti_entropy.{constant}", BATCH_SIZE)
+    monkeypatch.setattr("replayhub.node.follower.MAX_SYNC_ID_COUNT", BATCH_SIZE)
     monkeypatch.setattr("replayhub.node.audit.FIRST_PASS_DELAY_SECONDS", 10**6)
 
     async def run_scenario(world):

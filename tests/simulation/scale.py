@@ -27,6 +27,7 @@ PROPORTIONAL_CONSTANTS = [
 ]
 # A size threshold lies within the range of the agents' segments, so that a run has segments on both of its sides.
 FIXED_CONSTANTS = {
+    "catalog.catalog.MIN_BULK_ID_COUNT": 4,
     "segment.header.MAX_HEADER_BYTES": 320,
     "store.compression.MIN_COMPRESSED_SEGMENT_BYTES": 750,
     "store.files.MAX_TRANSFER_BLOCK_COUNT": 2,

@@ -13,10 +13,12 @@ from msgspec.structs import astuple
 from replayhub.catalog import rows
 from replayhub.catalog.database import Database, Transaction
 from replayhub.catalog.merge_monitor import MergeMonitor
-from replayhub.catalog.records import Add, Dot, Kind, Run, decode_add, decode_prune, get_kind
+from replayhub.catalog.records import Add, Dot, Kind, Run, count_ids, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import Setting
 from replayhub.catalog.validation import validate_run
-from replayhub.catalog.view import CatalogView, Totals
+from replayhub.catalog.view import CatalogView, Lookup, Totals
+
+MIN_BULK_ID_COUNT = 8192  # Only a node that is catching up requests batches of this size.
 
 
 class Catalog(CatalogView):
@@ -81,11 +83,13 @@ class Catalog(CatalogView):
                 if bodies := run.bodies[known_count:]:
                     head = effective_head + len(bodies)
                     positions = self.get_positions(run.stream, effective_head + 1, head)
-                    self._apply_records(transaction, get_kind(run.stream), dict(zip(positions, bodies, strict=True)))
+                    new_bodies = dict(zip(positions, bodies, strict=True))
+                    self._apply_records(transaction, get_kind(run.stream), new_bodies, is_bulk=is_bulk)
                     self._write_heads(transaction, run.stream, max(stored_head, head), head)
 
         for run in runs:
             validate_run(run)
+        is_bulk = sum(count_ids(run.stream, run.bodies) for run in runs) >= MIN_BULK_ID_COUNT
         if any(run.last_sequence > self.vector.heads.get(run.stream, 0) for run in runs):
             with self.merge_monitor.observe_merge(runs):
                 await self.database.write(write_records)
@@ -117,7 +121,7 @@ class Catalog(CatalogView):
         for position, body in self.read_intact(records, transaction).items():
             if body and body != records[position] and self.get_kind_at(position) == Kind.ADD:
                 add = decode_add(body)
-                rows.delete_index_entries(transaction, [(add.id, position)])
+                self.id_index.delete_entries(transaction, [(add.id, position)])
                 others = self.look_up([add.id], transaction, skip_damaged_adds=True).adds.get(add.id, {}).values()
                 self._adjust_totals(transaction, [Totals.from_adds(others)], [Totals.from_adds([add, *others])])
                 self._apply_records(transaction, Kind.ADD, {position: records[position]})
@@ -134,59 +138,76 @@ class Catalog(CatalogView):
         transaction.execute("INSERT OR REPLACE INTO streams VALUES (?, ?, ?, ?)", *row)
         transaction.on_commit(lambda: self._publish_heads(stream, stored_head, effective_head))
 
-    def _apply_records(self, transaction: Transaction, kind: int, bodies: rows.Bodies) -> None:
+    def _apply_records(
+        self, transaction: Transaction, kind: int, bodies: rows.Bodies, *, is_bulk: bool = False
+    ) -> None:
         records = {position: body for position, body in bodies.items() if body}
         # R9: the sender transmitted the prunes that explain these gaps first, or knew that this node holds them.
         rows.write_gaps(transaction, bodies.keys() - records.keys())
         rows.write_bodies(transaction, records)
         if kind == Kind.ADD:
-            self._apply_adds(transaction, {position: decode_add(body) for position, body in records.items()})
+            adds = dict(zip(records, map(decode_add, records.values()), strict=True))
+            self._apply_adds(transaction, adds, is_bulk=is_bulk)
         elif kind == Kind.PRUNE:
             ids_by_position = {position: decode_prune(body).ids for position, body in records.items()}
-            self._apply_prunes(transaction, ids_by_position)
+            self._apply_prunes(transaction, ids_by_position, is_bulk=is_bulk)
         elif kind == Kind.SETTING:
             for body in records.values():
                 transaction.on_commit(functools.partial(self.settings.apply_encoded, body))
 
-    def _apply_adds(self, transaction: Transaction, adds: dict[int, Add]) -> None:
-        ids = {position: add.id for position, add in adds.items()}
-        known = self.look_up(ids.values(), transaction, skip_damaged_adds=True)
+    def _apply_adds(self, transaction: Transaction, adds: dict[int, Add], *, is_bulk: bool) -> None:
+        ids = [add.digest.hex() for add in adds.values()]
+        known = self.look_up(ids, transaction, skip_damaged_adds=True)
+        if known == Lookup() and len(set(ids)) == len(ids):
+            first_adds, indexed_positions = list(adds.values()), list(adds)
+            self._adjust_totals(transaction, [Totals.from_segments(first_adds)], [])
+        else:
+            first_adds, indexed_positions = self._reconcile_adds(transaction, adds, known)
+            ids = [adds[position].id for position in indexed_positions]
+        self.id_index.insert_entries(transaction, ids, indexed_positions, is_buffered=is_bulk)
+        for listener in self.add_listeners:
+            listener(transaction, first_adds)
+
+    def _reconcile_adds(
+        self, transaction: Transaction, adds: dict[int, Add], known: Lookup
+    ) -> tuple[list[Add], list[int]]:
+        """Handle the pruned and repeated `adds`. Return those of new segments, and the positions to index."""
         listed_ids = known.adds.keys() | {segment_id for segment_id, _ in known.damaged_adds}
         first_adds: dict[str, Add] = {}
         new_totals, old_totals = [], []
-        index_entries, pruned_positions, duplicate_positions = [], [], []
-        for position, segment_id in ids.items():
+        indexed_positions, pruned_positions, duplicate_positions = [], [], []
+        for position, add in adds.items():
+            segment_id = add.id
             if segment_id in known.prunes:
                 pruned_positions.append(position)
             elif position not in known.adds.get(segment_id, ()):
-                index_entries.append((segment_id, position))
+                indexed_positions.append(position)
                 if segment_id in listed_ids or segment_id in first_adds:
                     duplicate_positions.append(position)
                 else:
-                    first_adds[segment_id] = adds[position]
+                    first_adds[segment_id] = add
                 if segment_id in known.adds or segment_id not in listed_ids:  # A damaged add's size is unknown.
                     segment_adds = known.adds.setdefault(segment_id, {})
                     if segment_adds:
                         old_totals.append(Totals.from_adds(segment_adds.values()))
-                    segment_adds[position] = adds[position]
-                    new_totals.append(Totals.from_adds(segment_adds.values()))
+                        new_totals.append(Totals.from_adds([*segment_adds.values(), add]))
+                    segment_adds[position] = add
         # R8: a prune in effect wins over an add that arrives later, so that add is collected before it is visible.
         rows.write_gaps(transaction, pruned_positions)
-        rows.insert_index_entries(transaction, index_entries)
         rows.mark_duplicates(transaction, duplicate_positions)
-        self._adjust_totals(transaction, new_totals, old_totals)
-        for listener in self.add_listeners:
-            listener(transaction, list(first_adds.values()))
+        self._adjust_totals(transaction, [Totals.from_segments(first_adds.values()), *new_totals], old_totals)
+        return list(first_adds.values()), indexed_positions
 
-    def _apply_prunes(self, transaction: Transaction, ids_by_position: dict[int, list[str]]) -> None:
+    def _apply_prunes(self, transaction: Transaction, ids_by_position: dict[int, list[str]], *, is_bulk: bool) -> None:
         entries = [(segment_id, position) for position, ids in ids_by_position.items() for segment_id in ids]
         segment_ids = [segment_id for segment_id, _ in entries]
         known = self.look_up(segment_ids, transaction, skip_damaged_adds=True)
-        rows.insert_index_entries(transaction, entries)
+        positions = [position for _, position in entries]
+        self.id_index.insert_entries(transaction, segment_ids, positions, is_buffered=is_bulk)
         # Collection. The prune record and its index entries stay for ever and commit together with this deletion, so
         # the ID is refused without the add, whichever node or backup offers it again (R8).
         collected = [(segment_id, position) for segment_id, adds in known.adds.items() for position in adds]
-        rows.delete_index_entries(transaction, collected + known.damaged_adds)
+        self.id_index.delete_entries(transaction, collected + known.damaged_adds)
         collected_positions = [position for _, position in collected]
         rows.write_gaps(transaction, collected_positions)
         self._announce_rewrite(transaction, collected_positions)

@@ -34,6 +34,7 @@ T = TypeVar("T")
 FORMAT_VERSION = 4  # Earlier releases refuse it. They would quarantine a hub's compressed files.
 CHECKPOINT_PAGE_COUNT = 1000
 PAGE_CACHE_KIB = 16_384
+ROWS_PER_INSERT = 64
 
 ID_IN_LIST = "id IN (SELECT unhex(value) FROM json_each(?))"  # Its parameter is `encode_list(segment_ids)`.
 
@@ -96,6 +97,19 @@ class Transaction(Reader):
 
     def execute_many(self, sql: str, rows: Iterable[Sequence[Any]]) -> None:
         self._connection.executemany(sql, rows)
+
+    def insert_columns(self, insert_sql: str, *columns: Sequence[Any]) -> None:
+        """Complete `insert_sql` with rows from `columns`. A statement with many rows costs a third for each row."""
+        values: list[Any] = [None] * (len(columns) * len(columns[0]))
+        for index, column in enumerate(columns):
+            values[index :: len(columns)] = column
+        row_sql, start = f"({', '.join('?' * len(columns))})", 0
+        for row_count in (ROWS_PER_INSERT, 1):
+            step = row_count * len(columns)
+            if starts := range(start, len(values) - step + 1, step):
+                sql = f"{insert_sql} VALUES {', '.join([row_sql] * row_count)}"
+                self.execute_many(sql, (values[offset : offset + step] for offset in starts))
+                start = starts[-1] + step
 
     def set_value(self, key: str, value: object) -> None:
         self.execute("INSERT OR REPLACE INTO node_state VALUES (?, ?)", key, msgspec.msgpack.encode(value))

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 
 from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.records import ID_BYTES, MAX_IDS_PER_PRUNE, Kind, Run, get_kind
+from replayhub.catalog.records import MAX_IDS_PER_PRUNE, Kind, Run, count_ids, get_kind
 
 
 def _list_lagging_streams(offered_heads: Mapping[int, int], receiver_heads: Mapping[int, int]) -> list[int]:
@@ -31,7 +31,7 @@ def read_delta(
             record_count = max(1, remaining // MAX_IDS_PER_PRUNE) if is_prune else remaining
             last_sequence = min(offered_heads[stream], sent_head + record_count)
             bodies = catalog.read_run(stream, sent_head + 1, last_sequence).bodies
-            remaining -= sum(len(body or b"") // ID_BYTES for body in bodies) if is_prune else len(bodies)
+            remaining -= count_ids(stream, bodies)
             run.bodies.extend(bodies)
             sent_head = last_sequence
         if run.bodies:

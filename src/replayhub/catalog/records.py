@@ -5,7 +5,7 @@ origin with the kind. Sequences start at 1 and are consecutive.
 """
 
 import enum
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -99,6 +99,11 @@ class Run(msgspec.Struct, frozen=True, array_like=True):
     @property
     def last_sequence(self) -> int:
         return self.first_sequence + len(self.bodies) - 1
+
+
+def count_ids(stream: int, bodies: Sequence[bytes | None]) -> int:
+    """Estimate the number of segment IDs in `bodies`, without decoding them."""
+    return sum(len(body or b"") // ID_BYTES for body in bodies) if get_kind(stream) == Kind.PRUNE else len(bodies)
 
 
 def pack_ids(segment_ids: Iterable[str]) -> bytes:

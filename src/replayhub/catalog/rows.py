@@ -12,6 +12,7 @@ from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.database import Reader, Transaction, encode_list
 
 SEQUENCE_BITS = 32
+PREFIXES = range(-(1 << 47), 1 << 47)
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS streams (
@@ -43,9 +44,9 @@ def compute_checksum(position: int, body: bytes) -> int:
     return zlib.crc32(body, position % 0xFFFFFFFB)
 
 
-def get_prefix(segment_id: str) -> int:
-    """Return the index key of an ID: a signed 48-bit integer, which SQLite stores in six bytes."""
-    return int(segment_id[:12], 16) - (1 << 47)
+def get_prefixes(segment_ids: Iterable[str]) -> list[int]:
+    """Return the index key of each ID: a signed 48-bit integer, which SQLite stores in six bytes."""
+    return [int(segment_id[:12], 16) - (1 << 47) for segment_id in segment_ids]
 
 
 def read_bodies(reader: Reader, positions: Collection[int]) -> Bodies:
@@ -78,10 +79,8 @@ def read_gaps(reader: Reader, positions: range) -> BitMap64:
 
 
 def write_bodies(transaction: Transaction, bodies: Mapping[int, bytes]) -> None:
-    transaction.execute_many(
-        "INSERT OR REPLACE INTO records VALUES (?, ?, ?)",
-        [(position, compute_checksum(position, body), body) for position, body in bodies.items()],
-    )
+    checksums = list(map(compute_checksum, bodies, bodies.values()))
+    transaction.insert_columns("INSERT OR REPLACE INTO records", list(bodies), checksums, list(bodies.values()))
 
 
 def write_gaps(transaction: Transaction, positions: Collection[int]) -> None:
@@ -102,25 +101,6 @@ def clear_gaps(transaction: Transaction, positions: Iterable[int]) -> None:
     transaction.execute_many(
         "UPDATE gaps SET bits = bits & ~(1 << (?1 & 31)) WHERE block = ?1 >> 5", [(position,) for position in positions]
     )
-
-
-def search_index(reader: Reader, segment_ids: list[str]) -> list[tuple[str, int]]:
-    """Return (ID, position) for each record that may name one of `segment_ids`. Prefixes can collide."""
-    rows = reader.query(
-        "SELECT key, position FROM json_each(?) CROSS JOIN id_index ON prefix = value",
-        encode_list(map(get_prefix, segment_ids)),
-    )
-    return [(segment_ids[index], position) for index, position in rows]
-
-
-def insert_index_entries(transaction: Transaction, entries: Iterable[tuple[str, int]]) -> None:
-    rows = sorted((get_prefix(segment_id), position) for segment_id, position in entries)
-    transaction.execute_many("INSERT OR IGNORE INTO id_index VALUES (?, ?)", rows)
-
-
-def delete_index_entries(transaction: Transaction, entries: Iterable[tuple[str, int]]) -> None:
-    rows = [(get_prefix(segment_id), position) for segment_id, position in entries]
-    transaction.execute_many("DELETE FROM id_index WHERE prefix = ? AND position = ?", rows)
 
 
 def mark_duplicates(transaction: Transaction, positions: Iterable[int]) -> None:

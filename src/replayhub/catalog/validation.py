@@ -1,5 +1,7 @@
 """Checks records from other nodes before they are stored. A stored record is permanent, and is relayed to everyone."""
 
+import operator
+from collections.abc import Sequence
 from typing import Annotated, get_args
 from urllib.parse import urlsplit
 
@@ -8,7 +10,7 @@ import msgspec
 from replayhub.catalog.records import ID_BYTES, MAX_IDS_PER_PRUNE, MAX_SEQUENCE, Add, Kind, Prune, Run, get_kind
 from replayhub.catalog.settings import AnySetting, CapConsent, HubMember, RetentionLimit, StorageCap, VoterSet
 from replayhub.errors import InvalidRequestError
-from replayhub.names import Name
+from replayhub.names import NAME_PATTERN, NAME_RULE
 from replayhub.segment.header import MAX_SEGMENT_BYTES
 
 MAX_RECORD_BYTES = 256 * 1024
@@ -19,11 +21,8 @@ _Time = Annotated[float, msgspec.Meta(ge=-1e10, le=1e11)]  # Any clock's reading
 
 class _ValidAdd(Add, frozen=True):
     digest: Annotated[bytes, msgspec.Meta(min_length=ID_BYTES, max_length=ID_BYTES)]
-    task: Name
     size: _Size
     row_count: _Size
-    site: Name
-    agent: Name
     time: _Time
     earliest_time: _Time | None = None
     compressed_size: _Size | None = None
@@ -51,28 +50,36 @@ _decode_prune = msgspec.msgpack.Decoder(_ValidPrune).decode
 def validate_run(run: Run) -> None:
     if not 1 <= run.first_sequence <= MAX_SEQUENCE + 1 - len(run.bodies):
         raise InvalidRequestError(f"Malformed run in stream {run.stream}: its sequences exceed 1 to {MAX_SEQUENCE}.")
-    kind = get_kind(run.stream)
-    for body in run.bodies:
-        validate_body(kind, body)
+    validate_bodies(get_kind(run.stream), run.bodies)
 
 
-def validate_body(kind: int, body: bytes | None) -> None:
+def validate_bodies(kind: int, bodies: Sequence[bytes | None]) -> None:
     try:
-        if body is None:
-            if kind != Kind.ADD:
-                raise ValueError("only an add can be a gap")
-        elif len(body) > MAX_RECORD_BYTES:
+        records = [body for body in bodies if body is not None]
+        if len(records) < len(bodies) and kind != Kind.ADD:
+            raise ValueError("only an add can be a gap")
+        if max(map(len, records), default=0) > MAX_RECORD_BYTES:
             raise ValueError(f"it exceeds {MAX_RECORD_BYTES} bytes")
-        elif kind == Kind.ADD:
-            _decode_add(body)
-        elif kind == Kind.PRUNE:
-            _decode_prune(body)
-        elif kind != Kind.SETTING:
-            raise ValueError("the kind is unknown")
-        elif msgspec.convert(msgspec.msgpack.decode(body), _SettingEnvelope).type in _SETTING_TYPE_NAMES:
-            _validate_setting(msgspec.msgpack.decode(body, type=AnySetting))  # Other types are from a newer release.
+        if kind == Kind.ADD:  # Names repeat, and matching their pattern costs more than decoding.
+            adds = list(map(_decode_add, records))
+            for field in ("task", "site", "agent"):
+                for name in set(map(operator.attrgetter(field), adds)):
+                    if not NAME_PATTERN.match(name):
+                        raise ValueError(f"{field} is {name!r:.100}, expected {NAME_RULE}")
+        else:
+            for body in records:
+                _validate_prune_or_setting(kind, body)
     except (ValueError, TypeError, OverflowError, RecursionError) as error:
         raise InvalidRequestError(f"Malformed catalog record of kind {kind}: {error}.") from error
+
+
+def _validate_prune_or_setting(kind: int, body: bytes) -> None:
+    if kind == Kind.PRUNE:
+        _decode_prune(body)
+    elif kind != Kind.SETTING:
+        raise ValueError("the kind is unknown")
+    elif msgspec.convert(msgspec.msgpack.decode(body), _SettingEnvelope).type in _SETTING_TYPE_NAMES:
+        _validate_setting(msgspec.msgpack.decode(body, type=AnySetting))  # Other types are from a newer release.
 
 
 def _validate_setting(setting: AnySetting) -> None:

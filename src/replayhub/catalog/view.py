@@ -10,6 +10,7 @@ import msgspec
 from replayhub.catalog import rows
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.database import Database, Reader
+from replayhub.catalog.id_index import IdIndex
 from replayhub.catalog.records import Add, Dot, Kind, Prune, decode_add, decode_prune, get_kind, get_stored_size
 from replayhub.catalog.settings import Setting, Settings
 from replayhub.catalog.vectors import Heads, VersionVector
@@ -35,6 +36,12 @@ class Totals(msgspec.Struct, frozen=True):
         stored_size = get_stored_size(adds)
         return cls(min(1, len(adds)), stored_size, max((add.size for add in adds), default=0) - stored_size)
 
+    @classmethod
+    def from_segments(cls, adds: Collection[Add]) -> "Totals":
+        """Return the totals of `adds` that all name different segments."""
+        stored_bytes = sum([add.stored_size for add in adds])
+        return cls(len(adds), stored_bytes, sum([add.size for add in adds]) - stored_bytes)
+
     @property
     def decoded_bytes(self) -> int:
         return self.live_bytes + self.compression_gain_bytes
@@ -59,6 +66,7 @@ class CatalogView:
         database.create_tables(rows.SCHEMA)
         database.protect_table("streams")
         self.database = database
+        self.id_index = IdIndex(database)
         self.changed = Signal()
         # Returns the position of each imported add by its `replaced_dot`. Only a site indexes them.
         self.find_replacements: Callable[[], dict[Dot, int]] = dict
@@ -139,7 +147,7 @@ class CatalogView:
         self, segment_ids: Iterable[str], reader: Reader | None = None, *, skip_damaged_adds: bool = False
     ) -> Lookup:
         result = Lookup()
-        matches = rows.search_index(reader or self.database, list(segment_ids))
+        matches = self.id_index.search(reader or self.database, list(segment_ids))
         if not matches:
             return result
         positions = {position for _, position in matches}

@@ -33,6 +33,8 @@ def is_serving(status: HubStatus) -> bool:
 
 def describe_state(status: HubStatus | SiteStatus) -> str:
     suffix = f", and waits for {', '.join(status.waiting_for)}" if status.waiting_for else ""
+    if status.catalog_backlog_count:
+        suffix += f". It has {status.catalog_backlog_count:,} catalog records left to copy"
     if isinstance(status, HubStatus) and status.recovery_fault:
         return f"{status.name} is {status.state}{suffix}. {status.recovery_fault}"
     return f"{status.name} is {status.state}{suffix}."

@@ -199,7 +199,7 @@ def _iterate_entries(connection: apsw.Connection) -> Iterator[tuple[str, int, in
         stream, effective_head = streams[number]
         if sequence <= effective_head and get_kind(stream) == Kind.ADD:
             add = decode_add(body)
-            yield add.id, rows.get_prefix(add.id), position, add.size, add.site, add.agent
+            yield add.id, rows.get_prefixes([add.id])[0], position, add.size, add.site, add.agent
         elif sequence <= effective_head and get_kind(stream) == Kind.PRUNE:
             for segment_id in decode_prune(body).ids:
-                yield segment_id, rows.get_prefix(segment_id), position, 0, "", ""
+                yield segment_id, rows.get_prefixes([segment_id])[0], position, 0, "", ""

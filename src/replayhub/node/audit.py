@@ -17,7 +17,7 @@ from blake3 import blake3
 from replayhub.catalog import rows
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE, Dot, Kind, decode_add, decode_prune, get_kind
-from replayhub.catalog.validation import validate_body
+from replayhub.catalog.validation import validate_bodies
 from replayhub.catalog.vectors import covers
 from replayhub.concurrency import RETRY_SECONDS
 from replayhub.errors import InvalidRequestError, UnavailableError
@@ -163,7 +163,7 @@ class CatalogAuditor:
             entries = [(segment_id, position) for position, prune in prunes.items() for segment_id in prune.ids]
         else:
             return {}
-        indexed = set(rows.search_index(self._catalog.database, [segment_id for segment_id, _ in entries]))
+        indexed = set(self._catalog.id_index.search(self._catalog.database, [segment_id for segment_id, _ in entries]))
         return {position: bodies[position] for segment_id, position in entries if (segment_id, position) not in indexed}
 
     async def _compare_with_any_hub(self, stream: int, root: Range) -> list[Dot] | None:
@@ -234,7 +234,7 @@ async def _fetch_records(links: list[HubLink], dots: list[Dot]) -> list[RecordsR
             if not Counter(dot for dot, _ in response.bodies) <= Counter(dots):
                 raise InvalidRequestError("It sent records that were not requested.")
             for dot, body in response.bodies:
-                validate_body(get_kind(dot.stream), body)
+                validate_bodies(get_kind(dot.stream), [body])
         except InvalidRequestError as error:
             logger.warning("Ignoring the records from hub %s: %s", hub_name, error)
         else:

@@ -16,6 +16,7 @@ from replayhub.catalog.settings import (
 from replayhub.concurrency import repeat_forever
 from replayhub.errors import ConflictError, InvalidRequestError, NotFoundError, UnavailableError
 from replayhub.node.audit import CatalogAuditor
+from replayhub.node.bulk_load import complete_bulk_load
 from replayhub.node.clock import NetworkClock
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.node.drain_seal import DrainSeal
@@ -122,6 +123,7 @@ class Node(abc.ABC):
                 self.start_task(repeat_forever(self.cache.delete_discarded))
                 self.start_task(repeat_forever(self.cache.release_disk_space, FREE_SPACE_CHECK_INTERVAL_SECONDS))
                 self.start_task(repeat_forever(self._prune_cleanup.delete_quarantined))
+                self.start_task(repeat_forever(lambda: complete_bulk_load(self.catalog.id_index, self.links)))
                 self.start_task(repeat_forever(self.auditor.run_pass))
                 self.start_task(repeat_forever(self.auditor.repair_damaged_rows, ROW_REPAIR_INTERVAL_SECONDS))
                 for work in self.list_background_work():
@@ -267,6 +269,7 @@ class Node(abc.ABC):
             "segment_bytes": totals.decoded_bytes,
             "stored_bytes": totals.live_bytes,
             "damaged_row_count": len(self.catalog.damaged_positions),
+            "catalog_backlog_count": self.links.get_backlog_count(),
             "cache_bytes": self.cache.used_bytes,
             "free_bytes": self.durable_files.volume.get_free_bytes(),
             "catalog_free_bytes": self.environment.get_catalog_free_bytes(),

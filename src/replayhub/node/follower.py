@@ -10,15 +10,16 @@ import contextlib
 import itertools
 import math
 from collections.abc import Awaitable, Callable, Sequence
-from typing import NoReturn, Protocol
+from typing import NamedTuple, NoReturn, Protocol
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Run
+from replayhub.catalog.vectors import Heads, covers
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ConfigurationError, ReplayHubError, UnreachableError
 from replayhub.node.drain_seal import DrainSeal
 from replayhub.node.links import CompletedSync, HubLink
-from replayhub.transport.messages.sync import HubSignature, HubState, Ping, Sync, SyncResponse
+from replayhub.transport.messages.sync import MAX_SYNC_ID_COUNT, HubSignature, HubState, Ping, Sync, SyncResponse
 
 POLL_SECONDS = 1.0
 RESPONSE_TIMEOUT_SECONDS = 1.5
@@ -27,7 +28,14 @@ RECONNECT_INTERVAL_SECONDS = 0.4
 PING_TIMEOUT_SECONDS = (2.0, 2.0, 2.0, 2.0, 8.0)
 SINGLE_PING_TIMEOUT_SECONDS = 8.0
 SYNC_ID_LIMIT = 4096
+REQUEST_START_SECONDS = 0.001  # Lets a request leave before a merge occupies the event loop.
 EXCHANGES_PER_ROUND_TRIP_SAMPLE = 32
+
+
+class _Exchange(NamedTuple):
+    number: int
+    session: int  # The link's, when the request was sent.
+    response: SyncResponse
 
 
 class PeerChecks(Protocol):
@@ -91,6 +99,30 @@ class CatalogFollower:
         self, link: HubLink, wait_seconds: float = 0.0, id_limit: int = SYNC_ID_LIMIT, runs: Sequence[Run] = ()
     ) -> bool:
         """Offer `runs`, merge one batch of the hub's records, and return whether this node has caught up with it."""
+        return await self._merge_response(link, await self._request_records(link, wait_seconds, id_limit, runs, {}))
+
+    async def copy_backlog(self, link: HubLink, should_continue: Callable[[], bool]) -> bool:
+        """Merge large batches while `should_continue`, and return whether this node has caught up with the hub.
+
+        The hub reads and sends each batch while this node stores the previous one.
+        """
+        exchange = await self._request_records(link, 0.0, MAX_SYNC_ID_COUNT, (), {})
+        while exchange.response.runs and not exchange.response.is_complete and should_continue():
+            received_heads = {run.stream: run.last_sequence for run in exchange.response.runs}
+            next_request = asyncio.create_task(self._request_records(link, 0.0, MAX_SYNC_ID_COUNT, (), received_heads))
+            try:
+                await asyncio.sleep(REQUEST_START_SECONDS)
+                await self._merge_response(link, exchange)
+                if not covers(self._catalog.vector.heads, received_heads):
+                    return False  # R9: the next batch may have gaps that only the prunes of this one explain.
+                exchange = await next_request
+            finally:
+                await cancel_tasks([next_request])
+        return await self._merge_response(link, exchange)
+
+    async def _request_records(
+        self, link: HubLink, wait_seconds: float, id_limit: int, runs: Sequence[Run], received_heads: Heads
+    ) -> _Exchange:
         link.exchange_count += 1
         exchange_number, session = link.exchange_count, link.session
         if not link.is_up or exchange_number % EXCHANGES_PER_ROUND_TRIP_SAMPLE == 2:  # The first has a handshake.
@@ -99,6 +131,7 @@ class CatalogFollower:
             summary=self._catalog.vector.summarize(in_full=link.needs_full_vector),
             id_limit=id_limit,
             wait_seconds=wait_seconds,
+            received_heads=received_heads,
             witnessed_disk=link.witnessed_disk,
             time=self._get_wall_time(),
             sender=self._get_own_state(),
@@ -109,6 +142,10 @@ class CatalogFollower:
         response = await self._send_request(link, request)
         if not wait_seconds:
             link.round_trip_samples.append(get_time() - start_time)
+        return _Exchange(exchange_number, session, response)
+
+    async def _merge_response(self, link: HubLink, exchange: _Exchange) -> bool:
+        exchange_number, session, response = exchange
         if response.hub.name != link.name:
             raise ConfigurationError(f"{link.url} should be hub {link.name}, but hub {response.hub.name} answered.")
         if self.peer_checks:
@@ -137,6 +174,7 @@ class CatalogFollower:
                 )
         if response.summary:
             await self._catalog.confirm_pending(response.summary.heads)
+        link.backlog_count = response.backlog_count
         link.record_success()
         return response.is_complete
 

@@ -47,6 +47,7 @@ class HubLink:
         self.last_success_time: float | None = None  # Unlike `last_contact_time`, it excludes the hub's own requests.
         self.round_trip_samples: deque[float] = deque(maxlen=ROUND_TRIP_SAMPLE_COUNT)
         self.exchange_count = 0
+        self.backlog_count = 0  # The hub's records that this node lacked after their latest exchange.
         self.completed_sync: CompletedSync | None = None
         self.needs_full_vector = False
         self.witnessed_disk = environment.database.get_value(f"witness/{self.name}", DiskVersion)
@@ -127,6 +128,10 @@ class HubLinks:
 
     def list_reachable(self) -> list[HubLink]:
         return [link for link in self if link.is_up]
+
+    def get_backlog_count(self) -> int:
+        """Return how many records this node has yet to copy from the hub that is furthest ahead."""
+        return max((link.backlog_count for link in self.list_reachable()), default=0)
 
     def list_unreachable_names(self) -> list[str]:
         return sorted(link.name for link in self if not link.is_up)

@@ -7,14 +7,14 @@ from collections.abc import Callable
 from replayhub.catalog.delta import read_delta
 from replayhub.catalog.records import Kind, Run, get_kind
 from replayhub.catalog.validation import validate_run
-from replayhub.catalog.vectors import Heads, covers
+from replayhub.catalog.vectors import Heads, count_missing, covers
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
 from replayhub.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from replayhub.hub.catalog.peer_authentication import PeerAuthenticator, repeats_nonce
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
-from replayhub.transport.messages.sync import MAX_SYNC_ID_COUNT, HubState, Sync, SyncResponse
+from replayhub.transport.messages.sync import HubState, Sync, SyncResponse
 from replayhub.transport.service import Principal
 
 RELAY_DELAY_SECONDS = (0.1, 0.3)
@@ -92,7 +92,7 @@ class AntiEntropy:
             self.site_heads[site_name] = heads
             await self._catalog.changed.wait_until(lambda: not covers(heads, effective_heads), request.wait_seconds)
             self._node.check_ready()
-        return self._create_response(effective_heads, heads, request.id_limit)
+        return self._create_response(effective_heads, heads, request.received_heads, request.id_limit)
 
     async def _answer_peer(self, link: HubLink, request: Sync) -> SyncResponse:
         if request.sender is None or request.sender.name != link.name:
@@ -119,7 +119,7 @@ class AntiEntropy:
             await self._catalog.confirm_pending(request.summary.heads)
             if heads is not None:
                 await self._wait_for_records(heads, request.wait_seconds)
-        response = self._create_response(self.get_stored_heads(), heads, id_limit)
+        response = self._create_response(self.get_stored_heads(), heads, request.received_heads, id_limit)
         response.summary = self._catalog.vector.summarize(in_full=request.summary.remainder_hash is None)
         response.session = session
         response.needs_signature = not repeats_nonce(link, request)
@@ -144,11 +144,17 @@ class AntiEntropy:
             delay_seconds = min(wait_seconds, self._node.environment.random.uniform(*RELAY_DELAY_SECONDS))
             await catalog.changed.wait_until(lambda: not covers(peer_heads, catalog.pending_heads), delay_seconds)
 
-    def _create_response(self, offered_heads: Heads, receiver_heads: Heads | None, id_limit: int) -> SyncResponse:
-        if receiver_heads is None:
+    def _create_response(
+        self, offered_heads: Heads, stored_heads: Heads | None, received_heads: Heads, id_limit: int
+    ) -> SyncResponse:
+        """`stored_heads` and `received_heads` are the requester's."""
+        if stored_heads is None:
             return SyncResponse(self._get_state(), needs_full_vector=True)
-        runs, is_complete = read_delta(self._catalog, offered_heads, receiver_heads, id_limit)
-        return SyncResponse(self._get_state(), runs, is_complete, pending_heads=dict(self._catalog.pending_heads))
+        heads = stored_heads | {key: head for key, head in received_heads.items() if head > stored_heads.get(key, 0)}
+        runs, is_complete = read_delta(self._catalog, offered_heads, heads, id_limit)
+        backlog_count = 0 if is_complete else count_missing(heads, offered_heads) - sum(len(run.bodies) for run in runs)
+        pending_heads = dict(self._catalog.pending_heads)
+        return SyncResponse(self._get_state(), runs, is_complete, backlog_count, pending_heads=pending_heads)
 
     async def maintain_link(self, link: HubLink) -> None:
         await gather_all(
@@ -171,12 +177,21 @@ class AntiEntropy:
         if self._backlog_link and get_time() - self._backlog_request_time < BACKLOG_TAKEOVER_SECONDS:
             await self._backlog_ended.wait(POLL_SECONDS / 2)
             return
-        self._backlog_link = link
+        self._backlog_link, follower = link, self._node.follower
+
+        def renew_claim() -> bool:
+            if self._backlog_link is not link or follower.is_sealed:
+                return False
+            self._backlog_request_time = get_time()
+            return True
+
         try:
-            while self._backlog_link is link and not self._node.follower.is_sealed:
-                self._backlog_request_time = get_time()
-                id_limit = SYNC_ID_LIMIT if self._node.is_ready else MAX_SYNC_ID_COUNT
-                if await self._node.follower.exchange_records(link, id_limit=id_limit):
+            while renew_claim():
+                if self._node.is_ready:  # Large batches would delay uploads.
+                    is_complete = await follower.exchange_records(link, id_limit=SYNC_ID_LIMIT)
+                else:
+                    is_complete = await follower.copy_backlog(link, lambda: not self._node.is_ready and renew_claim())
+                if is_complete:
                     return
         finally:
             if self._backlog_link is link:

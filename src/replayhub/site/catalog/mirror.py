@@ -12,7 +12,6 @@ from blake3 import blake3
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
-from replayhub.transport.messages.sync import MAX_SYNC_ID_COUNT
 
 logger = logging.getLogger(__name__)
 
@@ -64,10 +63,12 @@ class CatalogMirror:
             return self.rank_hubs()[:1] == [link]
 
         if is_best():
-            # Each commit of a long backlog rewrites most pages of the ID index, so fewer commits write less.
-            id_limit = SYNC_ID_LIMIT if self.has_caught_up else MAX_SYNC_ID_COUNT
-            wait_seconds = POLL_SECONDS if self._node.is_ready else CATCH_UP_POLL_SECONDS
-            if await follower.exchange_records(link, wait_seconds, id_limit):
+            if link.backlog_count and not self.has_caught_up:
+                is_complete = await follower.copy_backlog(link, is_best)
+            else:
+                wait_seconds = POLL_SECONDS if self._node.is_ready else CATCH_UP_POLL_SECONDS
+                is_complete = await follower.exchange_records(link, wait_seconds, SYNC_ID_LIMIT)
+            if is_complete:
                 self._record_catch_up()
                 await asyncio.sleep(BATCHING_DELAY_SECONDS)
             return

@@ -69,6 +69,7 @@ class NodeStatus(msgspec.Struct, kw_only=True, tag_field="role"):
     links: Annotated[list[LinkStatus], msgspec.Meta(max_length=MAX_LINK_COUNT)]
     output_bytes_per_second: float = 0.0  # Of the network. A site counts only what it prefetches.
     credential_expiry_time: Timestamp | None = None
+    catalog_backlog_count: int = 0  # The records that the node has yet to copy from a hub.
     catalog_free_bytes: int | None = None  # `free_bytes` is that of the file system with the segments.
 
     @property

@@ -51,6 +51,7 @@ class SyncResponse(msgspec.Struct, omit_defaults=True):
     hub: HubState
     runs: list[Run] = []
     is_complete: bool = False  # With `runs`, the requester holds everything that this hub may show it.
+    backlog_count: Count = 0  # Otherwise, the number of records that follow `runs`.
     needs_full_vector: bool = False
     pending_heads: Heads = {}
     summary: VectorSummary | None = None  # Sent to hubs only.
@@ -65,6 +66,7 @@ class Sync(Request[SyncResponse], omit_defaults=True):
     summary: VectorSummary
     id_limit: Annotated[int, msgspec.Meta(ge=0, le=MAX_SYNC_ID_COUNT)]
     wait_seconds: WaitSeconds = 0.0
+    received_heads: Heads = {}  # Records that the requester is still storing. They are omitted, and count as no copy.
     witnessed_disk: DiskVersion | None = None
     time: Timestamp | None = None  # By the requester's clock.
     # The remaining fields are accepted from hubs only.

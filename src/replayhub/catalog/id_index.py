@@ -1,0 +1,138 @@
+"""The index from segment IDs to the positions of their adds and prunes.
+
+IDs are random, so each entry of a large batch would rewrite another page of `id_index`. Such a batch is stored as one
+row of `id_index_buffer` instead, in the transaction of its records, and is searched in memory. `flush_buffer` later
+inserts all buffered entries in key order, which writes each page once.
+
+R8: a search covers the table and the buffer, so a pruned ID is refused at every point of a load, and after a crash.
+"""
+
+import asyncio
+import functools
+from collections.abc import Collection, Sequence
+from typing import TYPE_CHECKING
+
+from replayhub.catalog.database import Database, Reader, Transaction, encode_list
+from replayhub.catalog.rows import PREFIXES, get_prefixes
+from replayhub.concurrency import Signal, get_time
+
+if TYPE_CHECKING:  # The methods import it on demand, because NumPy adds 0.1 s to a node's start.
+    from replayhub.catalog.sorted_runs import SortedRun
+
+FLUSH_SLICE_SIZE = 8192
+DELETED_ROWS_PER_COMMIT = 16
+
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS id_index_buffer (number INTEGER PRIMARY KEY, entries BLOB NOT NULL);
+-- The positions whose entries in `id_index_buffer` are void.
+CREATE TABLE IF NOT EXISTS id_index_deletions (position INTEGER PRIMARY KEY);
+"""
+
+
+class IdIndex:
+    def __init__(self, database: Database) -> None:
+        database.create_tables(_SCHEMA)
+        self.changed = Signal()
+        self._database = database
+        self._runs: list[SortedRun] = []
+        self._flushing_runs: list[SortedRun] = []
+        self._loaded_number = 0  # The committed rows up to this number are in memory.
+        self._next_number = 1
+        for (number,) in database.query("SELECT number FROM id_index_buffer ORDER BY number"):
+            self._load_row(number)
+            self._next_number = number + 1
+
+    @property
+    def buffered_count(self) -> int:
+        return sum(len(run.prefixes) for run in (*self._runs, *self._flushing_runs))
+
+    @property
+    def _may_have_buffer(self) -> bool:
+        return bool(self._runs or self._flushing_runs) or self._next_number > self._loaded_number + 1
+
+    def _load_row(self, number: int) -> None:
+        from replayhub.catalog.sorted_runs import SortedRun, append_run
+
+        [(entries,)] = self._database.query("SELECT entries FROM id_index_buffer WHERE number = ?", number)
+        append_run(self._runs, SortedRun.deserialize(entries))
+        self._loaded_number = number
+        self.changed.notify()
+
+    def search(self, reader: Reader, segment_ids: list[str]) -> list[tuple[str, int]]:
+        """Return (ID, position) for each record that may name one of `segment_ids`. Prefixes can collide."""
+        prefixes = get_prefixes(segment_ids)
+        sql = "SELECT key, position FROM json_each(?) CROSS JOIN id_index ON prefix = value"
+        matches = reader.query(sql, encode_list(prefixes))
+        if self._may_have_buffer and (buffered := self._search_buffer(reader, prefixes)):
+            matches = sorted({*matches, *buffered})
+        return [(segment_ids[index], position) for index, position in matches]
+
+    def _search_buffer(self, reader: Reader, prefixes: list[int]) -> list[tuple[int, int]]:
+        from replayhub.catalog.sorted_runs import SortedRun, search_runs
+
+        # A transaction also sees the rows of its group commit, which are not in memory yet.
+        uncommitted = reader.query("SELECT entries FROM id_index_buffer WHERE number > ?", self._loaded_number)
+        runs = [*self._flushing_runs, *self._runs, *(SortedRun.deserialize(entries) for (entries,) in uncommitted)]
+        matches = list(search_runs(runs, prefixes))
+        sql = "SELECT position FROM id_index_deletions JOIN json_each(?) ON position = value"
+        deleted = {row[0] for row in reader.query(sql, encode_list(position for _, position in matches))}
+        return [(index, position) for index, position in matches if position not in deleted]
+
+    def insert_entries(
+        self, transaction: Transaction, segment_ids: Sequence[str], positions: Sequence[int], *, is_buffered: bool
+    ) -> None:
+        """Index each ID at its position. Only positions that never had an entry may be buffered."""
+        prefixes = get_prefixes(segment_ids)
+        if is_buffered and prefixes:
+            from replayhub.catalog.sorted_runs import SortedRun
+
+            number, self._next_number = self._next_number, self._next_number + 1
+            entries = SortedRun.from_entries(prefixes, positions).serialize()
+            transaction.execute("INSERT INTO id_index_buffer VALUES (?, ?)", number, entries)
+            transaction.on_commit(functools.partial(self._load_row, number))
+        else:
+            rows = sorted(zip(prefixes, positions, strict=True))
+            transaction.execute_many("INSERT OR IGNORE INTO id_index VALUES (?, ?)", rows)
+
+    def delete_entries(self, transaction: Transaction, entries: Collection[tuple[str, int]]) -> None:
+        """Delete the entries of adds, each of which is the only one of its position."""
+        positions = [position for _, position in entries]
+        rows = zip(get_prefixes(segment_id for segment_id, _ in entries), positions, strict=True)
+        transaction.execute_many("DELETE FROM id_index WHERE prefix = ? AND position = ?", sorted(rows))
+        if self._may_have_buffer:
+            sql = "INSERT OR IGNORE INTO id_index_deletions SELECT value FROM json_each(?)"
+            transaction.execute(sql, encode_list(positions))
+
+    async def flush_buffer(self) -> None:
+        """Move the buffered entries to `id_index`, in at most half of the database's time. It can be repeated."""
+        if not self.buffered_count:
+            return
+        from replayhub.catalog.sorted_runs import iterate_slices
+
+        self._flushing_runs, self._runs, last_number = self._flushing_runs + self._runs, [], self._loaded_number
+        for run in iterate_slices(self._flushing_runs, PREFIXES, FLUSH_SLICE_SIZE):
+            start_time = get_time()
+            await self._database.write(functools.partial(_insert_slice, run))
+            await asyncio.sleep(get_time() - start_time)
+        # Each entry of these rows is now in `id_index`, or void.
+        while await self._database.write(functools.partial(self._delete_rows, last_number)):
+            pass
+
+    def _delete_rows(self, last_number: int, transaction: Transaction) -> bool:
+        """Delete some buffer rows up to `last_number`, and return whether there were any."""
+        select = "SELECT number FROM id_index_buffer WHERE number <= ? LIMIT ?"
+        sql = f"DELETE FROM id_index_buffer WHERE number IN ({select}) RETURNING number"
+        if transaction.query(sql, last_number, DELETED_ROWS_PER_COMMIT):
+            return True
+        transaction.execute("DELETE FROM id_index_deletions WHERE NOT EXISTS (SELECT 1 FROM id_index_buffer)")
+        transaction.on_commit(self._flushing_runs.clear)
+        return False
+
+
+def _insert_slice(run: "SortedRun", transaction: Transaction) -> None:
+    prefixes, positions = run.prefixes.tolist(), run.positions.tolist()
+    if transaction.query("SELECT 1 FROM id_index_deletions LIMIT 1"):
+        sql = "INSERT OR IGNORE INTO id_index SELECT ?1, ?2 WHERE ?2 NOT IN id_index_deletions"
+        transaction.execute_many(sql, zip(prefixes, positions, strict=True))
+    else:
+        transaction.insert_columns("INSERT OR IGNORE INTO id_index", prefixes, positions)
