@@ -107,6 +107,12 @@ class OverloadedError(UnavailableError):
     http_status = 429
 
 
+class BusyError(OverloadedError):
+    """A hub or relay cannot start to send a range soon. Another one may."""
+
+    http_status = 503
+
+
 class StorageFullError(UnavailableError):
     """The disk or the storage cap has no space for the write."""
 

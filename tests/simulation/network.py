@@ -7,11 +7,12 @@ import math
 import msgspec
 
 from replayhub.catalog.database import DatabaseDamagedError
-from replayhub.concurrency import cancel_tasks
+from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ReplayHubError, UnreachableError
+from replayhub.transfer.events import Priority
 from replayhub.transport.messages.base import ErrorResponse, get_response_type
-from replayhub.transport.segment_sender import parse_range
-from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download
+from replayhub.transport.segment_sender import is_bounded_range, parse_range
+from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download, ReadRequest
 from tests.simulation.loop import current_process
 from tests.simulation.scale import PRODUCTION_BLOCK_BYTES
 from tests.simulation.transfers import TRANSFER_TIMEOUT_SECONDS, Body, Link
@@ -110,14 +111,22 @@ class SimulatedChannel:
             await cancel_tasks([sending])
 
     @contextlib.asynccontextmanager
-    async def get_segment(self, segment_id, start=0, stop=None):
+    async def get_segment(self, segment_id, start=0, stop=None, *, priority=Priority.PULL, is_relay_fill=False):
         async def handle_get(node, principal, send_response):
             as_stored = self._process is not self._world.client_process  # Only nodes ask for stored files.
-            async with node.open_segment(principal, segment_id, as_stored=as_stored) as source:
+            header, body = f"bytes={start}-{stop - 1 if stop else ''}", None
+            range_time = get_time() if as_stored and is_bounded_range(header) else None
+
+            def count_delivered_bytes():
+                return body.count_delivered_bytes() if body else 0
+
+            request = ReadRequest(as_stored, priority, is_relay_fill, range_time, lambda: count_delivered_bytes)
+            async with node.open_segment(principal, segment_id, request) as source:
                 self._world.counts["transfer: download resumed"] += start > 0
-                byte_range = parse_range(f"bytes={start}-{stop - 1 if stop else ''}", source.size)
+                byte_range = parse_range(header, source.size)
+                wait_seconds = await source.prepare_range(*byte_range)
                 body = Body(self._world, self._target_name, self._process.name, byte_range[1] - start)
-                send_response((Download(source.size, body.read_chunks(), etag=source.etag), body))
+                send_response((Download(source.size, body.read_chunks(), source.etag, wait_seconds=wait_seconds), body))
                 async with contextlib.aclosing(source.read_chunks(*byte_range)) as chunks:
                     await body.send_chunks(current_process.get(), chunks)
 

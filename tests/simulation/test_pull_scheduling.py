@@ -154,7 +154,7 @@ def test_pull_times_out_while_transfers_keep_failing(world, monkeypatch, segment
         raise UnreachableError("Connection reset.")
 
     @contextlib.asynccontextmanager
-    async def ignore_range(_channel, _segment_id, start=0, stop=None):
+    async def ignore_range(_channel, _segment_id, start=0, stop=None, **_options):
         if next(request_numbers) >= max_request_count:  # Ends a pull that ignores its timeout.
             raise UnreachableError("Connection refused.")
         yield Download(SEGMENT_BYTES, send_truncated_body(), is_range_ignored=bool(start or stop))

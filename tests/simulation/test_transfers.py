@@ -72,7 +72,7 @@ class FakeHub(HubLink):
         assert b"".join([chunk async for chunk in self._transfer_chunks(chunks, 0)]) == DATA
 
     @contextlib.asynccontextmanager
-    async def get_segment(self, _segment_id, start=0, stop=None):
+    async def get_segment(self, _segment_id, start=0, stop=None, **_options):
         size = len(self.data)
         start, stop = parse_range(f"bytes={start}-{(stop or size) - 1}", size)
         yield Download(size, self._transfer_chunks(read_chunks(start, stop, self.data), start), self.etag)

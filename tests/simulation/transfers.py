@@ -67,6 +67,12 @@ class Body:
         finally:
             self._send_piece(terminator)
 
+    def count_delivered_bytes(self):
+        """Return what TCP would have acknowledged."""
+        if self._is_closed:
+            return math.inf
+        return sum(len(piece) for piece in self._pieces[: self._arrived_count] if isinstance(piece, bytes))
+
     def _can_send(self):
         return self._is_closed or self._sent_bytes - self._read_bytes < self._window_bytes
 

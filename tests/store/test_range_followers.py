@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 
 from replayhub.concurrency import run_in_thread
-from replayhub.store import incoming as incoming_module
+from replayhub.errors import UnavailableError
+from replayhub.store.chunks import read_range
 from replayhub.store.disk import DiskVolume
 from replayhub.store.files import SegmentFiles
 from tests.store.test_incoming import create_segment, generate_chunks
@@ -18,41 +19,44 @@ SEGMENT_ID, DATA = create_segment(random.Random(0), SIZE)
 
 
 @pytest.fixture
-def files(tmp_path, monkeypatch):
-    monkeypatch.setattr(incoming_module, "MAX_RANGE_WAIT_SECONDS", 60)
+def files(tmp_path):
     return SegmentFiles(DiskVolume(tmp_path, is_durable=False), run_in_thread)
 
 
-def test_range_is_located_once_it_is_hashed_and_the_last_one_after_the_rename(files):
+def test_range_is_served_once_it_is_written_and_located_unless_a_rename_is_due(files):
     async def follow_transfer():
         with contextlib.ExitStack() as stack:
             async with files.create_incoming(SEGMENT_ID, SIZE) as incoming:
-                _, locate_range = stack.enter_context(incoming.open_range_follower())
-                await incoming.write_range(1000, DATA[1000:MIDDLE])
-                first = asyncio.create_task(locate_range(1000, MIDDLE))
-                last = asyncio.create_task(locate_range(MIDDLE, SIZE))
-                await asyncio.sleep(0)
-                assert not first.done()
-                await incoming.write_range(0, DATA[:1000])
-                assert Path(await first).read_bytes() == DATA[:MIDDLE]
+                read_chunks, locate_range, prepare_range = stack.enter_context(incoming.open_range_follower())
+                preparation = asyncio.create_task(prepare_range(1000, SIZE))
                 await incoming.write_range(MIDDLE, DATA[MIDDLE:])
+                await asyncio.sleep(0)
+                assert not preparation.done()
+                assert await locate_range(1000, SIZE) is None
+                await incoming.write_range(1000, DATA[1000:MIDDLE])
+                assert await preparation > 0
+                assert Path(await locate_range(1000, SIZE)).read_bytes()[1000:] == DATA[1000:]
+                assert await read_range(read_chunks, 1000, SIZE) == DATA[1000:]
+                await incoming.write_range(0, DATA[:1000])
+                assert await locate_range(MIDDLE, SIZE) is None
                 await incoming.publish()
-                assert not last.done()
-            assert await last == files.volume.get_path(SEGMENT_ID)
+            assert await locate_range(MIDDLE, SIZE) == files.volume.get_path(SEGMENT_ID)
 
     asyncio.run(follow_transfer())
 
 
-def test_no_range_of_a_damaged_file_is_located_after_its_hash_has_failed(files, monkeypatch):
-    monkeypatch.setattr(incoming_module, "MAX_RANGE_WAIT_SECONDS", 0)
-
+def test_no_range_of_a_damaged_file_is_served_after_its_hash_has_failed(files):
     async def follow_transfer():
         with contextlib.ExitStack() as stack:
             async with files.create_incoming(SEGMENT_ID, SIZE) as incoming:
-                _, locate_range = stack.enter_context(incoming.open_range_follower())
+                read_chunks, locate_range, prepare_range = stack.enter_context(incoming.open_range_follower())
+                whole_read = asyncio.create_task(read_range(read_chunks, 0, SIZE))
                 await incoming.write_range(0, DATA[: MIDDLE - 1] + bytes([DATA[MIDDLE - 1] ^ 1]))
                 await incoming.write_range(MIDDLE, DATA[MIDDLE:])
                 assert await locate_range(MIDDLE, SIZE) is None
+                for read in (whole_read, prepare_range(0, MIDDLE), read_range(read_chunks, MIDDLE, SIZE)):
+                    with pytest.raises(UnavailableError, match="aborted"):
+                        await read
                 await incoming.write_range(0, DATA[:MIDDLE])
                 await incoming.verify_ranges()
                 await incoming.publish()
@@ -61,10 +65,23 @@ def test_no_range_of_a_damaged_file_is_located_after_its_hash_has_failed(files, 
     asyncio.run(follow_transfer())
 
 
+def test_wait_for_a_missing_range_ends_with_the_transfer(files):
+    async def follow_transfer():
+        with contextlib.ExitStack() as stack:
+            async with files.create_incoming(SEGMENT_ID, SIZE) as incoming:
+                _, _, prepare_range = stack.enter_context(incoming.open_range_follower())
+                preparation = asyncio.create_task(prepare_range(MIDDLE, SIZE))
+                await incoming.write_range(0, DATA[:MIDDLE])
+            with pytest.raises(UnavailableError, match="aborted"):
+                await preparation
+
+    asyncio.run(follow_transfer())
+
+
 def test_file_that_is_received_as_a_stream_is_not_located_because_its_writes_follow_its_reads(files):
     async def follow_transfer():
         async with files.create_incoming(SEGMENT_ID, SIZE) as incoming:
-            with incoming.open_range_follower() as (_, locate_range):
+            with incoming.open_range_follower() as (_, locate_range, _):
                 await incoming.receive(generate_chunks(random.Random(0), DATA))
                 assert await asyncio.wait_for(locate_range(0, MIDDLE), 30) is None
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import random
 import socket
@@ -13,9 +14,10 @@ import pytest
 import uvloop
 
 from replayhub.concurrency import run_in_thread
-from replayhub.errors import AuthenticationError
+from replayhub.errors import AuthenticationError, BusyError
 from replayhub.store.chunks import READ_CHUNK_BYTES, create_chunk_reader, create_range_locator
 from replayhub.store.disk import DiskVolume
+from replayhub.transfer.events import Priority
 from replayhub.transport import connection_limits
 from replayhub.transport.application import Application
 from replayhub.transport.client import HttpsChannel, create_client
@@ -40,6 +42,8 @@ class FileService:
         self.path.write_bytes(DATA)
         self.is_revoked = False
         self.streamed_count = 0
+        self.requests = []
+        self.get_wait_seconds = lambda: 0.0
         self.edit_location = lambda path: path  # Runs where a hub waits for the range's turn.
 
     def authenticate(self, token):
@@ -48,7 +52,12 @@ class FileService:
         return Principal("site", token)
 
     @contextlib.asynccontextmanager
-    async def open_segment(self, _principal, segment_id, *, as_stored):
+    async def open_segment(self, _principal, segment_id, request):
+        async def prepare_range(_start, _stop):
+            self.requests.append(request)
+            self.count_delivered_bytes = request.start_delivery_count()
+            return self.get_wait_seconds()
+
         def read_chunks(start, stop):
             self.streamed_count += 1
             return create_chunk_reader(file, run_in_thread)(start, stop)
@@ -57,7 +66,7 @@ class FileService:
             return self.edit_location(await create_range_locator(file)(start, stop))
 
         with contextlib.closing(self.volume.open_file(segment_id)) as file:
-            yield SegmentSource(file.size, read_chunks, segment_id, locate_range)
+            yield SegmentSource(file.size, read_chunks, segment_id, locate_range, prepare_range)
 
 
 @pytest.fixture
@@ -138,17 +147,53 @@ def test_site_that_is_revoked_while_its_range_waits_gets_no_byte(node):
     node.run_client(use_node)
 
 
-def test_client_repeats_a_request_whose_file_was_renamed_before_granian_opened_it(node):
-    async def download_range():
-        async with create_client(node.channel.kit.ca_certificate) as client:
-            channel = HttpsChannel(client, node.channel.url, lambda: "site-1")
-            async with channel.get_segment(SEGMENT_ID, 1, 1_000_000) as download:
-                return b"".join([chunk async for chunk in download.chunks])
+async def download_range(node, stop=1_000_000, **options):
+    """Return the bytes, and the wait that the response reports."""
+    async with create_client(node.channel.kit.ca_certificate) as client:
+        channel = HttpsChannel(client, node.channel.url, lambda: "site-1")
+        async with channel.get_segment(SEGMENT_ID, 1, stop, **options) as download:
+            return b"".join([chunk async for chunk in download.chunks]), download.wait_seconds
 
+
+def test_priority_wait_and_refusal_of_a_range_cross_the_connection(node):
+    def refuse_range():
+        raise BusyError("The range cannot start.")
+
+    def use_node():
+        node.service.get_wait_seconds = lambda: 0.25
+        assert asyncio.run(download_range(node, priority=Priority.MOVE, is_relay_fill=True))[1] == 0.25
+        asyncio.run(download_range(node, stop=None))
+        bounded, unbounded = node.service.requests
+        assert (bounded.priority, bounded.is_relay_fill, bounded.range_time is None) == (Priority.MOVE, True, False)
+        assert (unbounded.priority, unbounded.is_relay_fill, unbounded.range_time) == (Priority.PULL, False, None)
+        assert send_request(node.channel, "GET", STORED_PATH + "&priority=first").status == 400
+        node.service.get_wait_seconds = refuse_range
+        assert send_request(node.channel, "GET", STORED_PATH, headers=create_range_header()).status == 503
+        with pytest.raises(BusyError):
+            asyncio.run(download_range(node))
+
+    node.run_client(use_node)
+
+
+def test_delivered_bytes_follow_the_reader_of_each_connection(node):
+    def use_node():
+        for _ in range(3):  # A later connection reuses the descriptor.
+            connection, response = start_unread_response(node)
+            count_bytes = node.service.count_delivered_bytes
+            assert count_bytes() < MAX_NATIVE_BYTES
+            response.read()
+            wait_until(lambda count_bytes=count_bytes: MAX_NATIVE_BYTES <= count_bytes() < 1.1 * MAX_NATIVE_BYTES)
+            connection.close()
+            wait_until(lambda count_bytes=count_bytes: count_bytes() == math.inf)
+
+    node.run_client(use_node)
+
+
+def test_client_repeats_a_request_whose_file_was_renamed_before_granian_opened_it(node):
     def use_node():
         suffixes = ["", ".renamed"]
         node.service.edit_location = lambda path: path + suffixes.pop()
-        assert asyncio.run(download_range()) == DATA[1:1_000_000]
+        assert asyncio.run(download_range(node))[0] == DATA[1:1_000_000]
 
     node.run_client(use_node)
 

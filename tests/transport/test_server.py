@@ -45,7 +45,7 @@ class StubService:
         return UploadResult("queued")
 
     @contextlib.asynccontextmanager
-    async def open_segment(self, _principal, _segment_id, *, as_stored):
+    async def open_segment(self, _principal, _segment_id, _request):
         async def read_chunks(_start, _stop):
             for _ in range(CHUNK_COUNT):
                 yield CHUNK

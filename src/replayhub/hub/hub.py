@@ -48,7 +48,6 @@ from replayhub.hub.sites.report_replication import ReportReplicator
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.hub.task_monitor import TaskMonitor
 from replayhub.hub.transfer.cache_fill import CacheFiller
-from replayhub.hub.transfer.congestion_control import DownloadRateController
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
@@ -56,15 +55,16 @@ from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
 from replayhub.node.segment_sources import open_segment_source
+from replayhub.node.window_control import WindowController
 from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.cache import SegmentCache
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.chunk_scheduler import ChunkScheduler
 from replayhub.transport.messages import access, admin, quorum, recovery, replication, safety, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.messages.retention import AcceptCapPrune, ConfirmCurrentCaps, PrepareCapPrune
-from replayhub.transport.service import Principal, Route, SegmentSource
+from replayhub.transport.send_scheduler import SendScheduler, refuse_when_late
+from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, Route, SegmentSource
 
 HUBS: tuple[Role, ...] = ("hub",)
 SITES: tuple[Role, ...] = ("site",)
@@ -135,11 +135,13 @@ class Hub(Node):
         create_pool = functools.partial(AdmissionPool, generator=environment.random)
         self.upload_pool = create_pool("uploads", slot_count=48, client_slot_count=16)
         self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)
-        self.peer_download_pool = create_pool("transfers to hubs", slot_count=32, client_slot_count=16)
+        self.peer_download_pool = create_pool("transfers to hubs", slot_count=128, client_slot_count=32)
         self.download_pool = create_pool("downloads", slot_count=48, client_slot_count=8, has_client_reservations=True)
+        # Ranges wait in the scheduler, which orders them. A node has 16 open, besides those that it has abandoned.
+        self.range_pool = create_pool("ranges", slot_count=1024, client_slot_count=32, has_client_reservations=True)
         self.fill_pool = create_pool("cache fills", slot_count=8, client_slot_count=8)
         self.cache_filler = CacheFiller(self, self.fill_pool)
-        self.scheduler = ChunkScheduler(lambda: self.download_pool.active_count, environment.random)
+        self.scheduler = SendScheduler()
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
@@ -215,7 +217,7 @@ class Hub(Node):
             repeat_forever(self.quorum.complete_start),
             repeat_forever(self.voter_changes.update_voters),
             self.scheduler.grant_turns(),
-            repeat_forever(DownloadRateController(self.scheduler, self.links.list_reachable).adjust_rate),
+            repeat_forever(WindowController(self.scheduler, self.links.list_reachable).adjust_window),
             repeat_forever(self.readiness.complete_recovery),
             repeat_forever(self._detect_catalog_stall, STALL_CHECK_INTERVAL_SECONDS),
             repeat_forever(self.access.announce_start),
@@ -333,7 +335,7 @@ class Hub(Node):
 
     @contextlib.asynccontextmanager
     async def open_segment(
-        self, principal: Principal, segment_id: str, *, as_stored: bool = False
+        self, principal: Principal, segment_id: str, request: ReadRequest = DECODED_READ
     ) -> AsyncIterator[SegmentSource]:
         principal.require_role(*HUBS, *SITES, *OPERATORS)
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
@@ -351,20 +353,24 @@ class Hub(Node):
                 "because the disk of its catalog is full. Use another hub."
             )
         await self.replicas.detect_missing_file(segment_id)
-        pool = self.peer_download_pool if is_peer else self.download_pool
+        pool = self.download_pool if request.range_time is None else self.range_pool
+        if is_peer:  # It has at most one other source, and sites wait for it, so its ranges are not refused.
+            pool, request = self.peer_download_pool, request._replace(range_time=None)
         opening = open_segment_source(
             self,
             principal.name,
             segment_id,
             may_fetch=not is_peer,
             may_follow=principal.role == "site",
-            as_stored=as_stored,
+            as_stored=request.as_stored,
         )
-        async with pool.admit(principal.name), self.verify_on_disk_error(segment_id):
-            if not is_peer:
-                await self.cache_filler.start_fill(principal.name, segment_id)
+        async with contextlib.AsyncExitStack() as slot, self.verify_on_disk_error(segment_id):
+            async with refuse_when_late(request):
+                await slot.enter_async_context(pool.admit(principal.name))
+                if not is_peer:
+                    await self.cache_filler.start_fill(principal.name, segment_id)
             async with opening as source:
-                yield source if is_peer else self.scheduler.schedule_download(principal.name, source)
+                yield self.scheduler.schedule_response(principal, request, source)
 
     async def verify_durable_file(self, segment_id: str) -> None:
         await self.replicas.verify_replica(segment_id, should_decompress=True)

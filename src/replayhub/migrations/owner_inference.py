@@ -23,7 +23,7 @@ from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import R, Request, Upload
 from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.sync import GetRecords, Sync, SyncResponse
-from replayhub.transport.service import Principal, Service
+from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, Service
 
 logger = logging.getLogger(__name__)
 
@@ -129,7 +129,7 @@ class OwnerInference:
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> NoReturn:
         self.check_ready()
 
-    def open_segment(self, principal: Principal, segment_id: str, *, as_stored: bool = False) -> NoReturn:
+    def open_segment(self, principal: Principal, segment_id: str, request: ReadRequest = DECODED_READ) -> NoReturn:
         self.check_ready()
 
 

@@ -217,8 +217,8 @@ class Node(abc.ABC):
             with self.cache.pin(segment_id):
                 if may_follow and (incoming := await self.fetcher.join_download(segment_id)):
                     self.catalog.check_not_pruned(segment_id)
-                    with incoming.open_range_follower() as (follow_chunks, locate_range):
-                        yield SegmentSource(incoming.size, follow_chunks, locate_range=locate_range)
+                    with incoming.open_range_follower() as (follow_chunks, locate_range, prepare_range):
+                        yield SegmentSource(incoming.size, follow_chunks, incoming.etag, locate_range, prepare_range)
                     return
                 if may_fetch:
                     await self.fetcher.fetch_segment(segment_id)

@@ -57,6 +57,7 @@ class _RangeBuffer:
     byte_count: int = 0
     version: Version | None = None
     is_interrupted: bool = False  # A hub's response has begun, and not ended.
+    wait_seconds: float = 0.0  # As the sender reported it.
 
 
 @dataclass(eq=False)
@@ -175,6 +176,7 @@ class RangeDownloader:
                     if version not in files:
                         creation = download.destination.create_incoming(version.size)
                         files[version], download.size = await resources.enter_async_context(creation), version.size
+                        files[version].record_etag(version.tag.removeprefix("etag "))
                     download.incoming = files[version]
                     download.changed.notify()
                     await files[version].write_range(start, data)
@@ -209,12 +211,12 @@ class RangeDownloader:
 
     def _execute_instruction(self, instruction: events.Instruction) -> None:
         match instruction:
-            case events.SendRequest(peer=peer):
+            case events.SendRequest():
                 for part in instruction.ranges:  # Hubs have no route for batches.
                     download = part.key
                     assert isinstance(download, SegmentDownload)
                     self._range_owners[part.id], download.buffers[part.id] = download, _RangeBuffer(part.start)
-                    download.range_tasks[part.id] = asyncio.create_task(self._fetch_range(download, peer, part))
+                    download.range_tasks[part.id] = asyncio.create_task(self._fetch_range(download, instruction, part))
             case events.CancelRange(range_id=range_id):
                 self._forget_range(range_id).cancel()
             case events.WriteRange(key=SegmentDownload() as download, range_id=range_id, start=start, stop=stop):
@@ -257,28 +259,29 @@ class RangeDownloader:
         except ReplayHubError as error:
             download.errors[link.name] = error
 
-    async def _fetch_range(self, download: SegmentDownload, peer: str, part: events.Range) -> None:
-        link, start_time, version = download.links[peer], get_time(), None
+    async def _fetch_range(self, download: SegmentDownload, request: events.SendRequest, part: events.Range) -> None:
+        link, start_time, version = download.links[request.peer], get_time(), None
         # A slow disk must not let received ranges accumulate in memory.
         await download.changed.wait_until(lambda: _count_queued_bytes(download) < MAX_ROUTE_BYTES)
         wait_seconds = get_time() - start_time
         try:
             with self._record_error(download, link):
-                version = await self._receive_range(download, link, part)
+                version = await self._receive_range(download, link, request, part)
         except Exception as error:  # The download's own task raises it, and cancels this range.
             download.add_step(error)
             return
         if part.id not in self._range_owners:  # The client turned a cancellation into a result.
             return
         if version:
+            wait_seconds += download.buffers[part.id].wait_seconds
             self._driver.submit_events(events.RangeCompleted(part.id, version, wait_seconds))
         else:
-            self._driver.submit_events(events.RangeFailed(part.id, _classify_error(download.errors[peer])))
+            self._driver.submit_events(events.RangeFailed(part.id, _classify_error(download.errors[link.name])))
         self._forget_range(part.id)
 
     @contextlib.asynccontextmanager
     async def _open_range(
-        self, download: SegmentDownload, link: HubLink, part: events.Range
+        self, download: SegmentDownload, link: HubLink, request: events.SendRequest, part: events.Range
     ) -> AsyncIterator[Download]:
         """Until a hub has answered with a part of a file, it gets one request at a time, which may fetch all of it."""
         async with contextlib.AsyncExitStack() as stack:
@@ -289,7 +292,10 @@ class RangeDownloader:
                         await turn.aclose()
                     elif get_time() < self._whole_file_end_time:
                         raise _RangeIgnoredError
-                response = await stack.enter_async_context(link.channel.get_segment(download.id, part.start, part.stop))
+                opening = link.channel.get_segment(
+                    download.id, part.start, part.stop, priority=request.priority, is_relay_fill=request.is_relay_fill
+                )
+                response = await stack.enter_async_context(opening)
                 if response.is_range_ignored:
                     self._whole_file_end_time = get_time() + WHOLE_FILE_SECONDS
                     self._range_hub_names.clear()
@@ -298,18 +304,22 @@ class RangeDownloader:
                     self._range_hub_names.add(link.name)
             yield response
 
-    async def _receive_range(self, download: SegmentDownload, link: HubLink, part: events.Range) -> Version:
+    async def _receive_range(
+        self, download: SegmentDownload, link: HubLink, request: events.SendRequest, part: events.Range
+    ) -> Version:
         buffer = download.buffers[part.id]
         if (partial := download.partial_blocks.pop(part.start, None)) and part.start + partial.byte_count < part.stop:
             buffer = download.buffers[part.id] = partial
+        remainder = part._replace(start=part.start + buffer.byte_count)
         try:
             async with (
-                self._open_range(download, link, part._replace(start=part.start + buffer.byte_count)) as response,
+                self._open_range(download, link, request, remainder) as response,
                 contextlib.aclosing(self._meter_chunks(download, link, response, buffer)) as chunks,
             ):
                 if buffer.version not in (None, version := _get_version(response)):
                     raise UnreachableError(f"Hub {link.name} cannot resume a block of another stored file.")
                 buffer.version, buffer.is_interrupted = version, isinstance(link, HubLink)
+                buffer.wait_seconds = response.wait_seconds
                 self.planner.record_progress(part.id, version, buffer.byte_count)
                 async for chunk in chunks:
                     buffer.chunks.append(chunk)
@@ -329,7 +339,7 @@ class RangeDownloader:
         buffer = download.buffers[-1] = _RangeBuffer(0)
         try:
             async with (
-                link.channel.get_segment(download.id) as response,
+                link.channel.get_segment(download.id, priority=download.priority) as response,
                 download.destination.create_incoming(response.size) as incoming,
                 contextlib.aclosing(self._meter_chunks(download, link, response, buffer)) as chunks,
             ):

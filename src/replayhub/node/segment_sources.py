@@ -31,6 +31,9 @@ async def open_segment_source(
                 raise  # A read of a local file failed, and not a download into the cache.
             source, preamble = await stack.enter_async_context(_pass_through(node, segment_id))
         else:
+            if source.etag and as_stored:  # The file is still arriving, and its preamble may come last.
+                yield source
+                return
             prefix = await read_range(source.read_chunks, 0, min(source.size, PREAMBLE_FIELD_BYTES))
             preamble = decode_preamble(prefix)
             stack.enter_context(_translate_local_damage(segment_id))

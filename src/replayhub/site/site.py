@@ -53,7 +53,7 @@ from replayhub.transport.messages import agent, reader, safety, status
 from replayhub.transport.messages.base import Empty, R, Request, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
-from replayhub.transport.service import Principal, Route, SegmentSource
+from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, Route, SegmentSource
 
 AGENTS: tuple[Role, ...] = ("agent",)
 MAX_STATUS_REASON_BYTES = 4 * 1024 * 1024
@@ -272,9 +272,9 @@ class Site(Node):
 
     @contextlib.asynccontextmanager
     async def open_segment(
-        self, principal: Principal, segment_id: str, *, as_stored: bool = False
+        self, principal: Principal, segment_id: str, request: ReadRequest = DECODED_READ
     ) -> AsyncIterator[SegmentSource]:
-        """A site stores segments decoded, so `as_stored` changes nothing."""
+        """A site stores segments decoded, so `request` changes nothing."""
         await self.rollback_check.wait_for_first_attempt()
         self.check_ready()
         async with self._segment_reads.open_segment(principal.name, segment_id) as source:

@@ -13,6 +13,7 @@ UPLOAD_CHUNK_BYTES = BLOCK_BYTES  # Each costs a round trip between the event lo
 
 ChunkReader = Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
 RangeLocator = Callable[[int, int], Awaitable[str | None]]  # Returns the path of a file that has the range in memory.
+RangePreparer = Callable[[int, int], Awaitable[float]]  # Waits for a range, and returns for how many seconds.
 
 
 def read_chunk(file: ReadableFile, offset: int, length: int) -> Chunk:

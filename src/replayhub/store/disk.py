@@ -58,7 +58,6 @@ class DiskFile:
     def __init__(self, file: io.FileIO, get_path: Callable[[], str | None] = lambda: None) -> None:
         self._file = file
         self._get_path = get_path
-        self._cached_range = 0, 0  # A paced range is located twice, and the check of 2 MiB takes up to 0.1 ms.
         self._status = os.fstat(file.fileno())
         self.size = self._status.st_size
         # Linux would read ahead in the caller of `read_cached`, which is the event loop. `read` does it instead.
@@ -82,10 +81,7 @@ class DiskFile:
         path = self._get_path()
         with contextlib.suppress(OSError):
             is_same_file = path and os.path.samestat(os.stat(path), self._status)  # noqa: PTH116 - runs for each range.
-            if is_same_file and (
-                self._cached_range == (start, stop) or is_range_cached(self._file.fileno(), start, stop)
-            ):
-                self._cached_range = start, stop
+            if is_same_file and is_range_cached(self._file.fileno(), start, stop):
                 return path
         return None
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import re
 from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterator
 
 from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all, get_time
@@ -10,11 +11,11 @@ from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BlockWriter, get_block_stop
-from replayhub.store.chunks import READ_CHUNK_BYTES, ChunkReader, RangeLocator, create_chunk_reader
+from replayhub.store.chunks import READ_CHUNK_BYTES, ChunkReader, RangeLocator, RangePreparer, create_chunk_reader
 from replayhub.store.volume import Chunk, TemporaryFile, Volume
 
 MAX_BATCH_SECONDS = 0.05  # On a slow link, followers do not wait for a full block.
-MAX_RANGE_WAIT_SECONDS = 1.0  # Nor for a whole range.
+MAX_AWAITED_BYTES = 4 * 1024 * 1024  # A longer range starts before all of it has arrived.
 
 
 class IncomingSegment:
@@ -31,6 +32,7 @@ class IncomingSegment:
         self.id = verifier.segment_id
         self.size = verifier.size
         self.received_bytes = 0
+        self.etag = ""  # What the senders call this file, if that is known.
         self._volume = volume
         self._run_blocking = run_blocking
         self._file = file
@@ -41,9 +43,9 @@ class IncomingSegment:
         self._batch_deadline = -math.inf
         self._hashing: asyncio.Task[None] | None = None
         self._range_stops: dict[int, int] = {}  # By start: ranges that are written, and not hashed yet.
+        self._written_runs: list[tuple[int, int]] = []  # The start and stop of each maximal run of written ranges.
         self._is_hashing_ranges = True  # False after a mismatch, since it is unknown which bytes will be replaced.
         self._is_completing = False  # The write of the last missing range has started.
-        self._is_written_in_ranges = False  # Then readable bytes are in the file. `receive` writes them later.
         self._readable_bytes = 0
         self._is_closed = False
         self._progress = Signal()
@@ -54,6 +56,11 @@ class IncomingSegment:
         if self._writer.has_failed:
             self._readable_bytes = 0  # The file has a hole.
         self._progress.notify()
+
+    def record_etag(self, header: str) -> None:
+        """Followers then need not wait for the preamble. A value that a proxy has altered is ignored."""
+        if match := re.fullmatch(r'"?([0-9a-f]{16,64})"?', header):
+            self.etag = match[1]
 
     async def wait_until_closed(self) -> None:
         await self._progress.wait_until(lambda: self._is_closed)
@@ -127,7 +134,7 @@ class IncomingSegment:
         Bytes are hashed in order: from memory if they are next, and otherwise from the file, once the gap is filled.
         """
         stop = start + len(data)
-        self._range_stops[start], self._is_written_in_ranges = stop, True
+        self._range_stops[start] = stop
         hashed_stop = self.received_bytes
         while self._is_hashing_ranges and hashed_stop in self._range_stops:
             hashed_stop = self._range_stops.pop(hashed_stop)
@@ -147,6 +154,24 @@ class IncomingSegment:
                 self._release_bytes(hashed_stop)
         except InvalidRequestError:  # `verify_ranges` raises it again.
             self.discard_hash()
+        if self._is_hashing_ranges:
+            self._record_written_range(start, stop)
+
+    def _record_written_range(self, start: int, stop: int) -> None:
+        for run in [run for run in self._written_runs if run[0] <= stop and start <= run[1]]:
+            self._written_runs.remove(run)
+            start, stop = min(start, run[0]), max(stop, run[1])
+        self._written_runs.append((start, stop))
+        self._progress.notify()
+
+    def _is_written(self, start: int, stop: int) -> bool:
+        """Return whether a part of the file can be read from it, though its bytes may not be hashed yet.
+
+        R7: whoever assembles parts must verify the whole. If that fails, they report this node for its source's
+        damage, which costs a hub one needless verification, and a relay its ranges for a while. The whole file is no
+        part: its last bytes are withheld until its hash has matched.
+        """
+        return stop - start < self.size and any(first <= start and stop <= last for first, last in self._written_runs)
 
     def _hash_file(self, start: int, stop: int) -> None:
         while start < stop and (chunk := self._file.read(start, min(READ_CHUNK_BYTES, stop - start))):
@@ -156,7 +181,7 @@ class IncomingSegment:
     def discard_hash(self) -> None:
         """Prepare for the replacement of damaged ranges. R7: present followers may have read them, and are aborted."""
         self._verifier = type(self._verifier)(self.id, self.size)
-        self._is_hashing_ranges, self._readable_bytes = False, 0
+        self._is_hashing_ranges, self._readable_bytes, self._written_runs = False, 0, []
         self._progress.notify()
 
     async def verify_ranges(self) -> None:
@@ -181,30 +206,44 @@ class IncomingSegment:
     @contextlib.contextmanager
     def open_follower(self, chunk_bytes: int = READ_CHUNK_BYTES) -> Iterator[ChunkReader]:
         """Read the bytes as they arrive. A follower does not slow the transfer, and may outlive it."""
-        with self.open_range_follower(chunk_bytes) as (follow_chunks, _):
+        with self.open_range_follower(chunk_bytes) as (follow_chunks, _, _):
             yield follow_chunks
 
     @contextlib.contextmanager
-    def open_range_follower(self, chunk_bytes: int = READ_CHUNK_BYTES) -> Iterator[tuple[ChunkReader, RangeLocator]]:
-        """Like `open_follower`, but also locate a range in the file, once all of it has arrived."""
+    def open_range_follower(
+        self, chunk_bytes: int = READ_CHUNK_BYTES
+    ) -> Iterator[tuple[ChunkReader, RangeLocator, RangePreparer]]:
+        """Like `open_follower`, but also wait for a range, which may arrive before earlier ones, and locate it."""
+
+        def is_written(start: int, stop: int) -> bool:
+            return verifier is self._verifier and self._is_written(start, stop)
+
+        async def prepare_range(start: int, stop: int) -> float:
+            def has_arrived() -> bool:
+                is_streamed = not self._written_runs or stop - start > MAX_AWAITED_BYTES  # Its first byte suffices.
+                return is_written(start, stop) or (start if is_streamed else stop - 1) < self._readable_bytes
+
+            start_time = get_time()
+            await self._progress.wait_until(lambda: has_arrived() or self._is_closed or verifier is not self._verifier)
+            if not is_written(start, stop):
+                await self.wait_until_readable(start, verifier)
+            return get_time() - start_time
 
         async def locate_range(start: int, stop: int) -> str | None:
-            def has_stable_name() -> bool:  # A file is renamed soon after its last write.
-                return self._is_closed or (stop <= self._readable_bytes < self.size and not self._is_completing)
-
-            if not self._is_written_in_ranges:
-                return None
-            await self._progress.wait_until(has_stable_name, MAX_RANGE_WAIT_SECONDS)
-            # R7: as in `follow_chunks`, the last byte is readable only if the whole file is correct.
-            is_readable = stop <= self._readable_bytes and verifier is self._verifier
-            return file.get_cached_path(start, stop) if is_readable and has_stable_name() else None
+            # A file is renamed soon after its last write. Until then, the range is streamed.
+            has_stable_name = self._is_closed or not self._is_completing
+            return file.get_cached_path(start, stop) if has_stable_name and is_written(start, stop) else None
 
         async def follow_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
+            if is_written(start, stop):
+                async for chunk in read_from_file(start, stop):
+                    yield chunk
+                return
             while start < stop:
                 await self.wait_until_readable(start, verifier)
                 end = min(stop, self._readable_bytes, get_block_stop(start), start + chunk_bytes)
-                if (chunk := self._writer.read_range(start, end)) is not None:
-                    yield chunk
+                if (block := self._writer.read_range(start, end)) is not None:
+                    yield block
                 else:
                     async for chunk in read_from_file(start, end):
                         yield chunk
@@ -215,7 +254,7 @@ class IncomingSegment:
             raise UnavailableError(f"The transfer of segment {self.id} has ended.")
         with contextlib.closing(self._file.duplicate()) as file:
             read_from_file = create_chunk_reader(file, self._run_blocking, chunk_bytes)
-            yield follow_chunks, locate_range
+            yield follow_chunks, locate_range, prepare_range
 
     async def publish(self) -> None:
         """Make the verified file visible. It may not survive a power loss."""

@@ -18,12 +18,14 @@ from pyreqwest.response import Response
 from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import UnreachableError
 from replayhub.store.volume import Chunk
+from replayhub.transfer.events import Priority
 from replayhub.transport.body_length import create_length_headers, parse_body_length, parse_file_size
 from replayhub.transport.link_meter import LinkMeter
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     SEGMENTS_PATH,
     STORED_FORM_QUERY,
+    WAIT_HEADER,
     Empty,
     R,
     Request,
@@ -230,14 +232,23 @@ class HttpsChannel:
             return cast("UploadResult", decode_response(self._url, response.status, body, UploadResult))
 
     @contextlib.asynccontextmanager
-    async def get_segment(self, segment_id: str, start: int = 0, stop: int | None = None) -> AsyncIterator[Download]:
+    async def get_segment(
+        self,
+        segment_id: str,
+        start: int = 0,
+        stop: int | None = None,
+        *,
+        priority: Priority = Priority.PULL,
+        is_relay_fill: bool = False,
+    ) -> AsyncIterator[Download]:
         is_fast = self._download_meter.min_bytes_per_second > DOWNLOAD_CHUNK_BYTES  # False after a timeout.
         chunk_bytes = DOWNLOAD_CHUNK_BYTES if is_fast else MIN_DOWNLOAD_CHUNK_BYTES
         has_range = bool(start or stop)
         body_seconds = INACTIVITY_TIMEOUT_SECONDS if stop else MAX_DOWNLOAD_SECONDS  # An interrupted range resumes.
+        query = f"{STORED_FORM_QUERY}&priority={priority.name.lower()}" + "&relay_fill=true" * is_relay_fill
 
         async def open_download(stack: contextlib.AsyncExitStack) -> Response:
-            builder = self._build_request("GET", f"{SEGMENTS_PATH}{segment_id}?{STORED_FORM_QUERY}")
+            builder = self._build_request("GET", f"{SEGMENTS_PATH}{segment_id}?{query}")
             builder = builder.streamed_read_buffer_limit(chunk_bytes)
             if has_range:
                 builder = builder.header("range", f"bytes={start}-{stop - 1 if stop else ''}")
@@ -264,7 +275,8 @@ class HttpsChannel:
                     raise UnreachableError(f"A proxy altered a response of {self._url}: {error}.") from error
                 is_range_ignored = not is_partial and (start > 0 or size > (stop or size))
                 etag = response.get_header("etag") or ""
-                yield Download(check_segment_size(self._url, size), chunks, etag, is_range_ignored)
+                wait_seconds = (parse_content_length(response.get_header(WAIT_HEADER)) or 0) / 1000
+                yield Download(check_segment_size(self._url, size), chunks, etag, is_range_ignored, wait_seconds)
 
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):

@@ -6,16 +6,22 @@ A native response reports neither its end nor an error, so it is used only where
 
 import contextlib
 import re
+import urllib.parse
+from collections.abc import Callable
 
-from replayhub.errors import RangeNotSatisfiableError
+from replayhub.concurrency import get_time
+from replayhub.errors import InvalidRequestError, RangeNotSatisfiableError
 from replayhub.store.chunks import READ_CHUNK_BYTES, read_range
+from replayhub.transfer.events import Priority
 from replayhub.transport.body_length import create_length_headers
 from replayhub.transport.connection_limits import ConnectionLimiter
+from replayhub.transport.delivery_meter import DeliveryMeter
 from replayhub.transport.exchange import Exchange, Headers
-from replayhub.transport.messages.base import STORED_FORM_QUERY
-from replayhub.transport.service import SegmentSource, Service
+from replayhub.transport.messages.base import WAIT_HEADER
+from replayhub.transport.service import ReadRequest, SegmentSource, Service
 
 MAX_NATIVE_BYTES = 4 * 1024 * 1024  # The default limit of a socket's send buffer in Linux.
+PRIORITIES = {priority.name.lower(): priority for priority in Priority}
 
 
 def parse_range(header: str | None, size: int) -> tuple[int, int] | None:
@@ -29,6 +35,12 @@ def parse_range(header: str | None, size: int) -> tuple[int, int] | None:
     if start >= stop:
         raise RangeNotSatisfiableError(f"The range {header} is outside the segment's {size} bytes.")
     return start, stop
+
+
+def is_bounded_range(header: str | None) -> bool:
+    """Return whether a `Range` header names both ends, and at most MAX_NATIVE_BYTES, as those of nodes do."""
+    match = re.fullmatch(r"bytes=([0-9]{1,18})-([0-9]{1,18})", header or "")
+    return match is not None and int(match[2]) - int(match[1]) < MAX_NATIVE_BYTES
 
 
 def _create_headers(source: SegmentSource, start: int, stop: int, *, is_partial: bool) -> Headers:
@@ -48,21 +60,24 @@ class SegmentSender:
     def __init__(self, service: Service, connections: ConnectionLimiter) -> None:
         self._service = service
         self._connections = connections
+        self._deliveries = DeliveryMeter()
 
     async def send_segment(self, exchange: Exchange, segment_id: str) -> None:
-        token, as_stored = exchange.get_token(), exchange.scope.query_string == STORED_FORM_QUERY
-        principal = self._service.authenticate(token)
-        async with self._service.open_segment(principal, segment_id, as_stored=as_stored) as source:
+        principal = self._service.authenticate(token := exchange.get_token())
+        request = self._parse_request(exchange)
+        async with self._service.open_segment(principal, segment_id, request) as source:
             byte_range = parse_range(exchange.scope.headers.get("range"), source.size)
             start, stop = byte_range or (0, source.size)
             status = 206 if byte_range else 200
             headers = _create_headers(source, start, stop, is_partial=bool(byte_range))
+            if wait_milliseconds := round(1000 * await source.prepare_range(start, stop)):
+                headers.append((WAIT_HEADER, str(wait_milliseconds)))
             # The token is checked again after each wait, because a revocation also ends transfers in progress.
-            if as_stored and stop - start <= READ_CHUNK_BYTES:  # One chunk needs no stream and no other thread.
+            if request.as_stored and stop - start <= READ_CHUNK_BYTES:  # One chunk needs no stream and no other thread.
                 body = await read_range(source.read_chunks, start, stop)
                 self._service.authenticate(token)
                 exchange.send_body(status, headers, body)
-            elif as_stored and (path := await self._locate_native_range(principal.name, source, start, stop)):
+            elif request.as_stored and (path := await self._locate_native_range(principal.name, source, start, stop)):
                 self._service.authenticate(token)
                 self._connections.record_native_response(exchange.scope.client, principal.name)
                 exchange.send_file_range(status, headers, path, start, stop)
@@ -72,6 +87,19 @@ class SegmentSender:
                     async for chunk in chunks:
                         self._service.authenticate(token)
                         await exchange.send_chunk(chunk)
+
+    def _parse_request(self, exchange: Exchange) -> ReadRequest:
+        scope = exchange.scope
+        fields = dict(urllib.parse.parse_qsl(scope.query_string))
+        if (priority := PRIORITIES.get(name := fields.get("priority", "pull"))) is None:
+            raise InvalidRequestError(f"Invalid priority {name!r:.50}: expected one of {', '.join(PRIORITIES)}.")
+        as_stored = fields.get("form") == "stored"
+        range_time = get_time() if as_stored and is_bounded_range(scope.headers.get("range")) else None
+
+        def start_delivery_count() -> Callable[[], float]:
+            return self._deliveries.start_count(int(scope.server.rpartition(":")[2]), scope.client)
+
+        return ReadRequest(as_stored, priority, fields.get("relay_fill") == "true", range_time, start_delivery_count)
 
     async def _locate_native_range(self, client_name: str, source: SegmentSource, start: int, stop: int) -> str | None:
         """Return the path from which Granian may send a range of a stored file, or None if it must be streamed.

@@ -1,5 +1,6 @@
 """The two sides of the API, free of I/O. HTTPS connects them in production, and a simulated network in tests."""
 
+import math
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
@@ -7,8 +8,9 @@ from typing import Any, NamedTuple, Protocol
 
 from replayhub.catalog.settings import Role
 from replayhub.errors import PermissionDeniedError
-from replayhub.store.chunks import RangeLocator
+from replayhub.store.chunks import RangeLocator, RangePreparer
 from replayhub.store.volume import Chunk
+from replayhub.transfer.events import Priority
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 
 DEFAULT_CALL_TIMEOUT_SECONDS = 10.0
@@ -38,11 +40,32 @@ async def _locate_no_range(_start: int, _stop: int) -> None:
     return None
 
 
+async def _prepare_nothing(_start: int, _stop: int) -> float:
+    return 0.0
+
+
+class ReadRequest(NamedTuple):
+    """How a client asks for a segment."""
+
+    as_stored: bool = False  # This node's stored file, and not the decoded segment.
+    priority: Priority = Priority.PULL
+    is_relay_fill: bool = False
+    # When a request for a bounded range of the stored file arrived. Its client has other sources, so it may be refused.
+    range_time: float | None = None
+    # Returns a function that counts the response's bytes that the client has acknowledged. Infinity means unknown.
+    start_delivery_count: Callable[[], Callable[[], float]] = lambda: lambda: math.inf
+
+
+DECODED_READ = ReadRequest()
+
+
 class SegmentSource(NamedTuple):
     size: int
     read_chunks: Callable[[int, int], AsyncGenerator[Chunk, None]]  # From a start offset to an exclusive stop offset.
     etag: str = ""  # The hash of these bytes: the checksum of a compressed file, or else the segment's ID.
     locate_range: RangeLocator = _locate_no_range  # If it returns a path, send from that, and call no `read_chunks`.
+    # Call it before the response starts. It waits until the range can be sent, and returns `Download.wait_seconds`.
+    prepare_range: RangePreparer = _prepare_nothing
 
 
 class Service(Protocol):
@@ -59,9 +82,9 @@ class Service(Protocol):
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult: ...
 
     def open_segment(
-        self, principal: Principal, segment_id: str, *, as_stored: bool = False
+        self, principal: Principal, segment_id: str, request: ReadRequest = DECODED_READ
     ) -> AbstractAsyncContextManager[SegmentSource]:
-        """Open the decoded segment or, with `as_stored`, this node's stored file of it."""
+        """Open the decoded segment or, with `request.as_stored`, this node's stored file of it."""
 
 
 class Download(NamedTuple):
@@ -69,6 +92,7 @@ class Download(NamedTuple):
     chunks: AsyncIterator[Chunk]
     etag: str = ""  # Two hubs may hold different stored files of one segment.
     is_range_ignored: bool = False  # `chunks` are the whole file, because a proxy ignored `Range`.
+    wait_seconds: float = 0.0  # For how long the sender waited for these bytes itself, as for a cache fill.
 
 
 class Channel(Protocol):
@@ -80,6 +104,15 @@ class Channel(Protocol):
     async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult: ...
 
     def get_segment(
-        self, segment_id: str, start: int = 0, stop: int | None = None
+        self,
+        segment_id: str,
+        start: int = 0,
+        stop: int | None = None,
+        *,
+        priority: Priority = Priority.PULL,
+        is_relay_fill: bool = False,
     ) -> AbstractAsyncContextManager[Download]:
-        """Download a hub's stored file of a segment, from `start` up to `stop` or the file's end."""
+        """Download a hub's stored file of a segment, from `start` up to `stop` or the file's end.
+
+        With `stop`, a sender that cannot start soon raises BusyError.
+        """

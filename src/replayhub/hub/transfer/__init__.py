@@ -1,1 +1,1 @@
-"""How a hub fills its cache and paces its downloads (R18)."""
+"""How a hub fills its cache (R18)."""

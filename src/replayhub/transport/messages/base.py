@@ -18,6 +18,7 @@ API_PREFIX = "/v1/"
 SEGMENTS_PATH = "/v1/segments/"
 REPLICAS_PATH = "/v1/replicas/"
 STORED_FORM_QUERY = "form=stored"
+WAIT_HEADER = "replayhub-wait-milliseconds"
 MSGPACK_TYPE = "application/msgpack"
 JSON_TYPE = "application/json"
 

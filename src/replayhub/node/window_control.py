@@ -1,0 +1,70 @@
+"""Sizes the window of a `SendScheduler`, so that downloads fill the link and queue little in front of uploads (R18).
+
+Slow acknowledgements alone cannot tell a full link from slow clients. A ping to a hub can, because it passes this
+node's link and event loop, and no client's link. So the window shrinks only while pings are delayed, and never below
+what the link delivers in MIN_QUEUE_SECONDS (journal/send-window.md).
+"""
+
+import asyncio
+from collections import defaultdict, deque
+from collections.abc import Callable
+
+from replayhub.concurrency import gather_all, get_time
+from replayhub.node.links import HubLink, call_each
+from replayhub.transport.messages.sync import Ping
+from replayhub.transport.send_scheduler import MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, SendScheduler
+
+PROBE_INTERVAL_SECONDS = 0.06
+PROBE_TIMEOUT_SECONDS = 0.5
+# A fair queue, such as fq_codel, would let a single packet skip the backlog. This fits TCP's initial window.
+PROBE = Ping(padding=bytes(12_000))
+PROBED_PEER_COUNT = 3  # A delay counts only if all of them show it. Otherwise it is a peer's own.
+ROUND_TRIP_SAMPLE_COUNT = 1024
+RATE_SAMPLE_COUNT = 8
+TARGET_DELAY_SECONDS = 0.015
+MIN_QUEUE_SECONDS = 0.08
+MIN_UPLOAD_QUEUE_SECONDS = 0.04  # While an upload is in progress.
+INCREASE_FACTOR = 1.4  # With no delay. It falls to 1 at TARGET_DELAY_SECONDS.
+DECREASE_FACTOR = 0.88  # A delay above MIN_QUEUE_SECONDS lowers the window in proportion too.
+
+
+class WindowController:
+    def __init__(self, scheduler: SendScheduler, list_peers: Callable[[], list[HubLink]]) -> None:
+        self._scheduler = scheduler
+        self._list_peers = list_peers
+        self._round_trips: dict[str, deque[float]] = defaultdict(lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
+        self._deliveries: deque[tuple[float, float]] = deque(maxlen=RATE_SAMPLE_COUNT)  # Bytes and seconds.
+        self._last_delay_seconds = 0.0
+
+    async def adjust_window(self) -> None:
+        """Wait until responses have a backlog, measure one interval, and set the window of the next."""
+        scheduler = self._scheduler
+        await scheduler.wait_for_backlog(min(scheduler.window_bytes, 2 * MIN_WINDOW_BYTES))
+        start_time, start_bytes, blocked_count = get_time(), scheduler.delivered_bytes, scheduler.blocked_count
+        delay_seconds = await self._measure_queue_delay()
+        await asyncio.sleep(start_time + PROBE_INTERVAL_SECONDS - get_time())
+        scheduler.measure_backlog()  # It updates `delivered_bytes`.
+        self._deliveries.append((scheduler.delivered_bytes - start_bytes, get_time() - start_time))
+        delivered_bytes, seconds = map(sum, zip(*self._deliveries, strict=True))
+        # One late reply is jitter. A queue delays two in succession.
+        queue_seconds, self._last_delay_seconds = min(delay_seconds, self._last_delay_seconds), delay_seconds
+        window_bytes = scheduler.window_bytes
+        if queue_seconds > TARGET_DELAY_SECONDS:
+            window_bytes *= DECREASE_FACTOR * min(1.0, MIN_QUEUE_SECONDS / queue_seconds)
+        elif scheduler.blocked_count > blocked_count:  # An unused window does not grow.
+            window_bytes *= INCREASE_FACTOR ** max(0.0, 1 - delay_seconds / TARGET_DELAY_SECONDS)
+        min_seconds = MIN_UPLOAD_QUEUE_SECONDS if scheduler.upload_count else MIN_QUEUE_SECONDS
+        min_bytes = max(MIN_WINDOW_BYTES, min_seconds * delivered_bytes / seconds)
+        scheduler.window_bytes = min(MAX_WINDOW_BYTES, max(min_bytes, window_bytes))
+
+    async def _measure_queue_delay(self) -> float:
+        delays = await gather_all(*map(self._measure_delay, self._list_peers()[:PROBED_PEER_COUNT]))
+        return min((delay for delay in delays if delay is not None), default=0.0)
+
+    async def _measure_delay(self, link: HubLink) -> float | None:
+        round_trips, start_time = self._round_trips[link.name], get_time()
+        if await call_each([link], PROBE, PROBE_TIMEOUT_SECONDS):
+            round_trips.append(get_time() - start_time)
+            # The first probes already meet a backlog. The link's own samples are from before it.
+            return round_trips[-1] - min(*round_trips, link.round_trip_seconds or round_trips[-1])
+        return PROBE_TIMEOUT_SECONDS if get_time() - start_time > PROBE_TIMEOUT_SECONDS / 2 else None  # Or a refusal.

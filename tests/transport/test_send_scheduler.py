@@ -1,0 +1,178 @@
+"""The order, the refusal and the pacing of responses on a model of a link (R18), in simulated time."""
+
+import asyncio
+import math
+import statistics
+
+import pytest
+
+from replayhub.concurrency import get_time
+from replayhub.errors import BusyError
+from replayhub.transfer.events import Priority
+from replayhub.transfer.flow_control import RANGE_BYTES, REFUSAL_SECONDS
+from replayhub.transport.send_scheduler import INITIAL_WINDOW_BYTES, SendScheduler
+from replayhub.transport.service import Principal, ReadRequest, SegmentSource
+from tests.harness.coroutines import run_simulated
+from tests.transport.model_sender import Connection, ModelSender, read_chunks
+
+HUB_RATE = 425e6
+SITES = [f"site-{index}" for index in range(20)]
+
+
+@run_simulated
+async def test_clients_get_equal_bytes_despite_stalled_cancelled_parallel_small_and_streamed_requests():
+    sender = ModelSender(1e12, rate_limit=100e6)
+    sender.start_clients(["parallel"], request_count=16)
+    sender.start_clients(["serial"], request_count=2)
+    sender.start_clients(["small"], request_count=16, size=400_000)
+    sender.start_clients(["streamed"], request_count=2, size=40_000_000, is_range=False)
+    sender.start_clients(["stalled"], request_count=16, max_rate=0)
+    await asyncio.sleep(1)
+    sender.tasks[3].cancel()
+    assert await sender.measure_rate(10, warm_up_seconds=2) == pytest.approx(100e6, rel=0.01)
+    expected = dict.fromkeys(["parallel", "serial", "small", "streamed"], 250e6)
+    assert dict(+sender.sent_bytes) == pytest.approx(expected, rel=0.02)
+
+
+@run_simulated
+async def test_classes_are_served_in_order():
+    sender, order = ModelSender(1e12, rate_limit=100e6), []
+
+    async def send_range(client, **options):
+        await sender.send_response(Connection(client, math.inf, 0), **options)
+        order.append(client)
+
+    await asyncio.gather(
+        send_range("unqueued"),
+        send_range("move", role="hub", priority=Priority.MOVE),
+        send_range("prefetch", priority=Priority.PREFETCH),
+        send_range("pull", priority=Priority.PULL),
+        send_range("relay fill", priority=Priority.PREFETCH, is_relay_fill=True),
+        send_range("hub fill", role="hub", priority=Priority.PREFETCH),
+        send_range("restoration", priority=Priority.RESTORATION),
+    )
+    assert order == ["unqueued", "hub fill", "restoration", "relay fill", "pull", "prefetch", "move"]
+
+
+@run_simulated
+async def test_clients_that_claim_a_high_priority_starve_nobody_even_through_refusals():
+    sender = ModelSender(1e12, rate_limit=100e6)
+    sender.start_clients(["greedy"], request_count=16, priority=Priority.RESTORATION)
+    sender.start_clients(["honest"], request_count=1, priority=Priority.PREFETCH)
+    await sender.measure_rate(30)
+    assert sender.sent_bytes["honest"] == pytest.approx(sender.sent_bytes["greedy"] / 64, rel=0.1)
+
+
+@run_simulated
+async def test_late_client_gets_an_equal_share_at_once():
+    sender = ModelSender(1e12, rate_limit=100e6)
+    sender.start_clients(["early"])
+    await asyncio.sleep(10)
+    sender.start_clients(["late"])
+    await sender.measure_rate(1)
+    assert sender.sent_bytes["late"] == pytest.approx(sender.sent_bytes["early"], abs=2 * RANGE_BYTES)
+
+
+@run_simulated
+async def test_range_is_refused_in_time_and_without_a_charge_but_another_request_waits():
+    sender, start_time = ModelSender(1e12, rate_limit=RANGE_BYTES), get_time()
+    await sender.send_response(Connection("first", math.inf, 0))
+    request_time = get_time()
+    with pytest.raises(BusyError):
+        await sender.send_response(Connection("refused", math.inf, 0))
+    assert get_time() - request_time == pytest.approx(REFUSAL_SECONDS)
+    await sender.send_response(Connection("curl", math.inf, 0), is_range=False)
+    assert get_time() - start_time == pytest.approx(1, abs=0.02)
+
+
+@pytest.mark.parametrize("fill_seconds", [0.2, 0.4])
+@run_simulated
+async def test_wait_for_the_bytes_is_reported_without_the_wait_for_the_turn_and_counts_toward_the_refusal(fill_seconds):
+    async def prepare_range(_start, _stop):
+        await asyncio.sleep(fill_seconds)
+
+    def open_source(**fields):
+        request = ReadRequest(as_stored=True, range_time=get_time())
+        return scheduler.schedule_response(Principal("site", "a"), request, SegmentSource(1, read_chunks, **fields))
+
+    scheduler, start_time = SendScheduler(rate_limit=1000), get_time()
+    task = asyncio.create_task(scheduler.grant_turns())
+    await open_source().prepare_range(0, 300)
+    if fill_seconds < REFUSAL_SECONDS:
+        assert await open_source(prepare_range=prepare_range).prepare_range(0, 1) == pytest.approx(fill_seconds)
+        assert get_time() - start_time == pytest.approx(0.29, abs=0.005)
+    else:
+        with pytest.raises(BusyError):
+            await open_source(prepare_range=prepare_range).prepare_range(0, 1)
+    task.cancel()
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.06])
+@pytest.mark.parametrize("link_rates", [(600e6, 125e6), (12e6, HUB_RATE)])
+@run_simulated
+async def test_link_is_full_from_the_first_second_and_its_queue_is_short(link_rates, round_trip_seconds):
+    sender = ModelSender(link_rates[0])
+    sender.start_controller(round_trip_seconds)
+    sender.start_clients(SITES, round_trip_seconds=round_trip_seconds)
+    assert await sender.measure_rate(1) > 0.9 * sender.link_rate
+    for sender.link_rate in link_rates:
+        warm_up_seconds = 1 + 80e6 / sender.link_rate  # What a faster link's window has left in the sockets.
+        assert await sender.measure_rate(3, warm_up_seconds) > 0.95 * sender.link_rate
+        assert max(sender.backlog_seconds) < 0.1 + 2 * RANGE_BYTES / sender.link_rate
+
+
+@pytest.mark.parametrize("max_rate", [0, 100e3, 2e6])
+@run_simulated
+async def test_slow_or_stalled_clients_leave_the_link_to_the_others(max_rate):
+    sender = ModelSender(HUB_RATE)
+    sender.start_controller()
+    sender.start_clients(["slow-1", "slow-2"], request_count=16, max_rate=max_rate)
+    sender.start_clients(SITES[:8])
+    assert await sender.measure_rate(1) > 0.9 * HUB_RATE
+    assert await sender.measure_rate(4) > 0.95 * HUB_RATE
+
+
+@run_simulated
+async def test_link_is_full_although_every_range_takes_long_at_its_client():
+    sender = ModelSender(HUB_RATE)
+    sender.start_controller()
+    sender.start_clients(SITES, max_rate=10e6, round_trip_seconds=0.06)
+    assert await sender.measure_rate(4, warm_up_seconds=1) > 0.9 * HUB_RATE
+
+
+@pytest.mark.parametrize(
+    ("round_trips", "min_rate"), [((0.3, 0.01), 120e6), ((None, 0.01), 120e6), ((0.11, 0.11), 100e6)]
+)
+@run_simulated
+async def test_slow_or_failed_peers_neither_starve_downloads_nor_lengthen_the_queue(round_trips, min_rate):
+    sender = ModelSender(125e6)
+    peers = sender.start_controller()
+    sender.start_clients(SITES)
+    await asyncio.sleep(3)
+    peers[0].actual_seconds, peers[1].actual_seconds = round_trips
+    assert await sender.measure_rate(5, warm_up_seconds=5) > min_rate
+    assert max(sender.backlog_seconds) < 0.13
+
+
+@run_simulated
+async def test_unused_window_does_not_grow_and_an_idle_sender_sends_no_probe():
+    sender = ModelSender(HUB_RATE)
+    sender.start_controller()
+    await asyncio.sleep(5)
+    assert not sender.probe_count
+    sender.start_clients(["a"], max_rate=5e6)
+    await asyncio.sleep(5)
+    assert sender.probe_count
+    assert sender.scheduler.window_bytes == INITIAL_WINDOW_BYTES
+
+
+@run_simulated
+async def test_upload_finds_a_shorter_queue_and_an_endless_one_does_not_starve_downloads():
+    sender = ModelSender(HUB_RATE)
+    sender.start_controller()
+    sender.start_clients(SITES)
+    await sender.measure_rate(2, warm_up_seconds=2)
+    usual_seconds = statistics.mean(sender.backlog_seconds)
+    with sender.scheduler.prioritize_upload():
+        assert await sender.measure_rate(5, warm_up_seconds=0.5) > 0.95 * HUB_RATE
+    assert statistics.mean(sender.backlog_seconds) < min(0.04, 0.6 * usual_seconds)
