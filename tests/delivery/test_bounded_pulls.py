@@ -153,3 +153,30 @@ def test_long_search_answers_in_time_and_the_pull_continues(world, save_segment,
 def test_invalid_option_is_refused_by_name(world, option):
     with pytest.raises(InvalidRequestError, match=next(iter(option))):
         world.open_agent().pull(**option)
+
+
+def test_newest_pull_takes_every_arrival_before_the_stale_segments_of_a_rare_group(world, save_segment):
+    """The task `kidney` has no arrival, so it keeps its share."""
+    agent = world.open_agent()
+    old_ids = {task: [save_segment(task) for _ in range(3)] for task in ("liver", "spleen", "kidney")}
+    assert not list(agent.pull(order="newest", sites="site-1"))
+    fresh_ids = [save_segment(task) for task in ("spleen", "liver", "liver", "liver", "liver")]
+    world.advance_time(5)
+    segment_ids = [segment.id for segment in agent.pull(order="newest")]
+    assert set(segment_ids[:8]) == {*fresh_ids, *old_ids["kidney"]}
+    assert set(segment_ids[8:]) == {*old_ids["liver"], *old_ids["spleen"]}
+
+
+@pytest.mark.parametrize("keep_newest", [0, 1])
+def test_skip_after_a_timed_pull_keeps_the_running_download(world, save_segment, keep_newest):
+    """A newer segment arrives during each download, so without this a slow site would deliver nothing."""
+    agent, fetcher = world.open_agent(), world.site.node.fetcher
+    (downlink := world.network.get_links(world.site.name)[1]).bytes_per_second = 20
+    first_id = save_segment()
+    assert not list(agent.pull(max_seconds=0.5, order="newest"))
+    second_id = save_segment()
+    assert first_id in fetcher.get_progress()
+    assert agent.skip_backlog(keep_newest) == (0 if keep_newest else 2)
+    downlink.bytes_per_second, downlink.idle_time = 10**6, 0
+    world.advance_time(120)
+    assert get_sorted_ids(agent.pull()) == (sorted([first_id, second_id]) if keep_newest else [])

@@ -103,8 +103,9 @@ class Site(Node):
         self.deliverer = Deliverer(
             self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments, index, self._leases
         )
+        end_pull, get_progress = self.deliverer.end_pull, self.fetcher.get_progress
         self._backlogs = Backlogs(
-            environment, self.catalog, index, self.cursors, self.sessions, needs, self.deliverer.end_pull
+            environment, self.catalog, index, self.cursors, self.sessions, needs, end_pull, get_progress
         )
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
         self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)

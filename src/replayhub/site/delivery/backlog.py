@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 
 from replayhub.catalog.bitmap import BitMap64
@@ -32,6 +32,7 @@ class Backlogs:
         sessions: Sessions,
         demand: AgentDemand,
         end_pull: Callable[[str], None],
+        list_downloading_ids: Callable[[], Iterable[str]],
     ) -> None:
         self._environment = environment
         self._catalog = catalog
@@ -40,6 +41,7 @@ class Backlogs:
         self._sessions = sessions
         self._demand = demand
         self._end_pull = end_pull
+        self._list_downloading_ids = list_downloading_ids
         self._latest_skips: dict[str, tuple[tuple[str, int], SkipResult]] = {}  # By agent, with the request's ID.
 
     async def handle_get(self, _principal: Principal, request: GetBacklog) -> Backlog:
@@ -56,6 +58,10 @@ class Backlogs:
             listed, kept = self._catalog.add_positions.copy(), BitMap64()
             for positions in groups.values() if request.keep_newest else ():
                 kept |= await self._select_newest(cursor, positions, request.keep_newest)
+            if request.keep_newest and self._demand.is_pull_timed(request.agent):
+                # On a slow link, newer segments arrive before a download ends, so each skip would discard all of them.
+                for adds in self._catalog.look_up(self._list_downloading_ids()).adds.values():
+                    kept.update(adds)
             skipped = BitMap64().union(*groups.values()) - kept
             count = self._measure_positions(cursor, skipped).count
             pull_filter = PullFilter.from_names(request.tasks, request.sites)

@@ -95,6 +95,9 @@ class AgentDemand:
             self.select_needed(self._cursors[agent_name], adds_by_id, include_own=pulls.include_own)
         )
 
+    def is_pull_timed(self, agent_name: str) -> bool:
+        return agent_name in self._pulls and self._pulls[agent_name].is_timed
+
     def is_requested(self, add: Add) -> bool:
         """Return whether the filter of a recent pull matches `add`."""
         return any(item.matches(add) for pulls in self._pulls.values() for item in pulls.list_filters())

@@ -80,6 +80,7 @@ class PullScan:
         self._round_robin: RoundRobin = previous._round_robin if previous else RoundRobin()
         self._listed: BitMap64 = catalog.add_positions.copy()
         self._arrived = self._listed - previous._listed if previous else self._listed  # Since the previous pull.
+        self._active_groups: set[tuple[str, str]] = set()  # The tasks and sites of the examined arrivals.
         self._unexamined = self._listed - cursor.delivered.get_covered(pull_filter)
         if previous and previous._lost_conditions == self._lost_conditions:
             self.lost = (previous.lost & self._unexamined) - prefetcher.fetched_positions
@@ -119,6 +120,7 @@ class PullScan:
         """Extend the pull to what was listed since its start."""
         arrivals = self._catalog.add_positions - self._listed
         self._listed |= arrivals
+        self._arrived |= arrivals
         self._unexamined |= arrivals - cursor.delivered.get_covered(self.filter)
 
     def skip_segments(self, segment_ids: Iterable[str]) -> None:
@@ -160,9 +162,24 @@ class PullScan:
             self._window.values(), key=lambda item: (item.add.time, item.positions), reverse=self._is_newest_first
         )
         self._window = {
-            item.add.id: item for item in self._round_robin.interleave_groups(by_time, lambda item: item.add)
+            item.add.id: item
+            for tier in self._split_superseded(by_time)
+            for item in self._round_robin.interleave_groups(tier, lambda item: item.add)
         }
         return True
+
+    def _split_superseded(self, items: list[Candidate]) -> tuple[list[Candidate], list[Candidate]]:
+        """In newest order, a group with arrivals since the previous pull supplies its earlier segments last.
+
+        Otherwise a group with few arrivals would fill its share with stale segments while others have fresh ones.
+        """
+        tiers: tuple[list[Candidate], list[Candidate]] = [], []
+        for item in items:
+            group, is_fresh = (item.add.task, item.add.site), item.selected_position in self._arrived
+            if is_fresh and self._is_newest_first:
+                self._active_groups.add(group)
+            tiers[not is_fresh and group in self._active_groups].append(item)
+        return tiers
 
     def _take_newest(self, positions: BitMap64) -> BitMap64:
         return BitMap64(itertools.islice(iterate_newest(self._catalog, positions), WINDOW_SIZE))
