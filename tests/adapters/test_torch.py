@@ -1,4 +1,6 @@
 import io
+import pickle
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -64,4 +66,21 @@ def test_a_checkpoint_loads_with_weights_only(shared_network):
     buffer.add_arrays("id", "task", "site", {"value": np.arange(5)})
     state = {"buffer": buffer.state_dict(), "replayhub": agent.state_dict()}
     torch.save(state, file)
-    assert torch.load(io.BytesIO(file.getvalue()), weights_only=True) == state
+    loaded_state = torch.load(io.BytesIO(file.getvalue()), weights_only=True)
+    (loaded := ReplayBuffer(1000)).load_state_dict(loaded_state["buffer"])
+    assert loaded_state | {"buffer": loaded.state_dict()} == state
+
+
+@pytest.mark.parametrize("save", [torch.save, pickle.dump])
+def test_a_checkpoint_of_random_bytes_needs_one_more_copy(tmp_path, save):
+    buffer, generator = ReplayBuffer(20 * 10**6), np.random.default_rng(0)
+    for index in range(20):
+        buffer.add_arrays(str(index), "task", "site", {"value": generator.integers(256, size=(1000, 1000), dtype="u1")})
+    with (tmp_path / "checkpoint").open("wb") as file:
+        tracemalloc.start()
+        try:
+            save(buffer.state_dict(), file)
+            _, peak_bytes = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert peak_bytes < 1.2 * buffer.byte_count

@@ -23,7 +23,7 @@ def directory(tmp_path):
 def create_buffer(directory, state=None):
     buffer = ReplayBuffer(25 * 8, directory=directory)  # Two and a half segments.
     if state:
-        buffer.load_state_dict(json.loads(json.dumps(state)))
+        buffer.load_state_dict(json.loads(json.dumps(state)) if state["directory"] else state)
     return buffer
 
 

@@ -10,8 +10,8 @@ from tests.harness import create_arrays, publish_saved
 def test_buffer_state_has_only_plain_strings():
     buffer = ReplayBuffer(2000)
     buffer.add_arrays(np.str_("id"), np.str_("liver"), np.str_("site"), create_arrays())
-    [(*names, _time, _is_trimmed, _row_count, chunks)] = buffer.state_dict()["segments"]
-    assert list(map(type, [*names, chunks, *chunks])) == [str, str, str, list, str]
+    [(*names, _time, _is_trimmed, _row_count, _file_name)] = (state := buffer.state_dict())["segments"]
+    assert list(map(type, [*names, *state["frames"], *state["frames"].values()])) == [str, str, str, str, bytes]
 
 
 def test_calls_accept_numpy_strings(shared_network, unique_name):

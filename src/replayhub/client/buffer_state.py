@@ -1,9 +1,12 @@
 """Converts the entries of a `ReplayBuffer` to the result of its `state_dict`, and back."""
 
 import logging
+import sys
+import warnings
+from collections import OrderedDict
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, SupportsIndex
 
 import msgspec
 import numpy as np
@@ -17,7 +20,22 @@ from replayhub.errors import InvalidCheckpointError, InvalidRequestError
 
 logger = logging.getLogger(__name__)
 
-STATE_CHUNK_BYTES = 256 * 1024
+TORCH_PICKLE_PROTOCOL = 2
+
+
+class _Frames(dict[str, bytes]):
+    """The rows of each segment as one zstd frame, by ID. It unpickles as an `OrderedDict`, without this package.
+
+    `torch.save` holds four more copies of `bytes` and two of `str` while it pickles, and none of a tensor. So under its
+    protocol, each frame is pickled as a tensor that shares the frame's memory.
+    """
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        frames: Mapping[str, Any] = self
+        if protocol == TORCH_PICKLE_PROTOCOL and (torch := sys.modules.get("torch")):
+            with warnings.catch_warnings(action="ignore", category=UserWarning):  # The memory is read-only.
+                frames = {key: torch.frombuffer(frame, dtype=torch.uint8) for key, frame in self.items()}
+        return OrderedDict, (), None, None, iter(frames.items())
 
 
 class _Version(msgspec.Struct):
@@ -37,7 +55,7 @@ class _SegmentState(msgspec.Struct, array_like=True):
     time: float
     is_trimmed: bool
     row_count: Annotated[int, msgspec.Meta(ge=1)]  # A file may begin with rows that were evicted after its write.
-    rows: FileName | list[str]  # The list is one zstd frame, in chunks of base64.
+    file_name: FileName | None
 
 
 class _State(msgspec.Struct):
@@ -45,6 +63,7 @@ class _State(msgspec.Struct):
     columns: list[tuple[str, str, list[int]]]  # The name, dtype and shape of each field of a row.
     segments: list[_SegmentState]
     directory: DirectoryVersion | None
+    frames: dict[str, Any] = {}  # Without a directory: bytes or tensors.
 
 
 def encode_state(row_type: RowType, entries: Sequence[Entry], directory: RowDirectory | None) -> dict[str, Any]:
@@ -60,21 +79,19 @@ def encode_state(row_type: RowType, entries: Sequence[Entry], directory: RowDire
             entry.time,
             entry.is_trimmed,
             len(entry.rows),
-            entry.file_name if directory else _encode_rows(entry.rows),
+            entry.file_name if directory else None,
         )
         for entry in entries
     ]
     state: dict[str, Any] = msgspec.to_builtins(_State(3, columns, segments, version))
-    return state
+    return state if directory else state | {"frames": _compress_rows(entries)}
 
 
-def _encode_rows(rows: NDArray[np.uint8]) -> list[str]:
-    """Pickle protocol 2, as in `torch.save`, keeps copies of all `bytes`, and copies one `str` at a time."""
+def _compress_rows(entries: Sequence[Entry]) -> _Frames:
     # Long-distance matching finds `observation` again in `next_observation`.
     parameters = zstandard.ZstdCompressionParameters(compression_level=1, enable_ldm=True, write_checksum=True)
-    data = zstandard.ZstdCompressor(compression_params=parameters).compress(rows.reshape(-1).data)
-    offsets = range(0, len(data), STATE_CHUNK_BYTES)
-    return [msgspec.to_builtins(data[offset : offset + STATE_CHUNK_BYTES]) for offset in offsets]  # As base64.
+    compressor = zstandard.ZstdCompressor(compression_params=parameters)
+    return _Frames((entry.segment_id, compressor.compress(entry.rows.reshape(-1).data)) for entry in entries)
 
 
 def decode_state(
@@ -94,7 +111,7 @@ def decode_state(
             if len(rows) != segment.row_count:
                 rows = rows[-segment.row_count :].copy()  # A view would retain the evicted rows.
             entry = Entry(segment.id, segment.task, segment.site, rows, segment.time, segment.is_trimmed)
-            entry.file_name = segment.rows if isinstance(segment.rows, str) else ""
+            entry.file_name = segment.file_name or ""
             yield row_type, entry
     except InvalidCheckpointError:
         raise
@@ -107,12 +124,13 @@ def decode_state(
 def _read_segments(state: _State, directory: RowDirectory | None) -> Iterator[tuple[_SegmentState, NDArray[np.uint8]]]:
     if state.directory is None:
         for segment in state.segments:
-            frame = b"".join(msgspec.convert(segment.rows, list[bytes]))
+            frame = state.frames.get(segment.id, b"")
+            frame = frame.cpu().numpy() if hasattr(frame, "cpu") else frame
             yield segment, np.frombuffer(zstandard.decompress(frame), np.uint8)
         return
     if directory is None or directory.get_id() != state.directory.id:
         directory = RowDirectory(Path(state.directory.path))
-    segments = {msgspec.convert(segment.rows, FileName): segment for segment in state.segments}
+    segments = {msgspec.convert(segment.file_name, FileName): segment for segment in state.segments}
     with directory.open_state(state.directory, segments.keys()) as (stored_names, expired_names):
         if expired_names:
             logger.warning(
