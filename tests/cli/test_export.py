@@ -147,6 +147,27 @@ def test_export_waits_for_a_lagging_site_and_skips_a_pruned_segment(shared_netwo
     assert [path.stem for path in (tmp_path / unique_name).iterdir()] == segment_ids[:1]
 
 
+@pytest.mark.parametrize("format_name", ["parquet", "minari"])
+def test_export_names_a_lost_segment_and_writes_the_others(start_network, tmp_path, format_name):
+    library = pytest.importorskip({"parquet": "pyarrow.parquet", "minari": "minari"}[format_name])
+    network = start_network(2, 2, site_config={"prefetch_tasks": []})
+    lost_id, *_ = publish_segments(network, "liver", *map(create_transitions, range(3)))
+    arguments = list_arguments(network, format_name, "liver", tmp_path / "exported")
+    reader = Reader(network.get_agent_kit("site-2"), 60)
+    for segment_id in set(network.sites[1].list_segment_ids()) - {lost_id}:
+        reader.get_segment(segment_id)  # The short timeout must not fail these on a busy machine.
+    network.sites[0].kill()
+    for hub in network.hubs:
+        next(hub.directory.rglob(f"{lost_id}*")).unlink()
+    result = run_cli(*arguments, "--timeout", "3s", expected_exit_code=1)
+    assert json.loads(result.stdout)["unreadable_ids"] == [lost_id]
+    assert lost_id in result.stderr
+    if format_name == "parquet":
+        assert len(library.read_table(tmp_path / "exported" / "liver")) == 2 * len(STEPS)
+    else:
+        assert library.MinariDataset(tmp_path / "exported" / "liver-v0" / "data").total_steps == 2 * len(STEPS)
+
+
 def test_missing_library_names_its_extra(shared_network, tmp_path, monkeypatch):
     monkeypatch.setitem(sys.modules, "replayhub.adapters.parquet", None)
     result = CliRunner().invoke(main, list_arguments(shared_network, "parquet", "liver", tmp_path))
