@@ -4,7 +4,8 @@ from xml.etree import ElementTree
 import numpy as np
 import pytest
 
-from replayhub.cli.experiment import CONDITION_NAMES
+from replayhub.cli.experiment import CONDITION_NAMES, POLICY_NAMES
+from replayhub.demo.experiment import pace, pace_report
 from replayhub.demo.experiment.analysis import (
     compute_t_quantile,
     estimate_mean,
@@ -76,3 +77,17 @@ def test_sharing_under_faults_keeps_the_promises_and_halves_the_error(tmp_path):
     assert faults["metrics"]["mean_error"] < alone["metrics"]["mean_error"] / 2
     assert "partition ended" in (tmp_path / "report.html").read_text()
     assert len(ElementTree.parse(tmp_path / "learning-curves.svg").findall("{*}polyline")) == 2
+
+
+def test_pace_reports_every_metric(tmp_path):
+    """It asserts no upper bound, because times depend on the machine's load."""
+    options = "--policy", "sample", "--rounds", "2", "--seeds", "1", "--link-rate", "1 Mbit/s", "--bottleneck", "link"
+    report = json.loads(run_cli("experiment", "pace", *options, "--output", tmp_path, "--json").stdout)
+    [(bottleneck, policies)] = report["bottlenecks"].items()
+    assert (bottleneck, list(policies)) == ("link", ["sample"])
+    [metrics] = policies["sample"]["runs"]
+    assert list(metrics) == list(pace_report.METRIC_LABELS)
+    assert metrics["median_round_seconds"] >= pace.ROUND_SECONDS - 0.01
+    assert "Max group age" in (tmp_path / "report.html").read_text()
+    assert tuple(pace.POLICIES) == POLICY_NAMES
+    assert "after 'pace'" in run_cli("experiment", "--seeds", "1", "pace", expected_exit_code=2).stderr

@@ -14,7 +14,8 @@ import pytest
 from blake3 import blake3
 
 from replayhub import ReplayBuffer
-from replayhub.learning.tasks import TASKS
+from replayhub.learning.episodes import collect_episodes
+from replayhub.learning.tasks import TASKS, SiteDataset
 from tests.harness import get_sorted_ids, publish_saved, pull_segments, wait_until
 
 EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
@@ -65,6 +66,24 @@ def test_dqn_models_learn_the_volumes_of_both_sites(start_network):
     for transition_count, *errors in results:
         assert int(transition_count) > 4000  # Its own.
         assert max(map(float, errors)) < 5  # An untrained model ends about 14 voxels away.
+
+
+def test_torch_dqn_learns_the_task_of_another_site_and_resumes(start_network, tmp_path):
+    def run_rounds(site_name, task, round_count):
+        options = "--task", task, "--rounds", str(round_count)
+        return run_example("torch_dqn_3d.py", network.get_agent_kit(site_name), tmp_path / site_name, *options)
+
+    pytest.importorskip("torch")
+    network = start_network(hub_count=2)
+    publisher = network.open_agent("actor")
+    generator, volumes = np.random.default_rng(0), SiteDataset(2).training["dark-peak"]
+    arrays = collect_episodes(volumes, lambda _task, crops: generator.integers(6, size=len(crops)), generator)
+    network.wait_until_listed([publisher.publish(arrays, "dark-peak").segment_id])
+    lines = [*run_rounds("site-2", "bright-peak", 1).splitlines(), *run_rounds("site-2", "bright-peak", 3).splitlines()]
+    assert [line.split(":")[0] for line in lines] == ["round 1", "round 2", "round 3"]
+    errors = re.findall(r"-peak ([\d.]+)", lines[-1])
+    assert len(errors) == 2
+    assert max(map(float, errors)) < 5  # An untrained model ends about 14 voxels away.
 
 
 @pytest.mark.skipif(not (shutil.which("curl") and shutil.which("jq")), reason="needs curl and jq")

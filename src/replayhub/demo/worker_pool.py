@@ -15,7 +15,7 @@ from replayhub.demo.plan import DemoPlan, count_usable_cores
 from replayhub.demo.records import AnyRecord, History
 from replayhub.errors import ReplayHubError
 
-_SINGLE_THREAD_VARIABLES = dict.fromkeys(["OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "OMP_NUM_THREADS"], "1")
+SINGLE_THREAD_VARIABLES = dict.fromkeys(["OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "OMP_NUM_THREADS"], "1")
 
 
 class WorkerPool(contextlib.ExitStack):
@@ -37,7 +37,7 @@ class WorkerPool(contextlib.ExitStack):
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=log_file,
-                env=os.environ | _SINGLE_THREAD_VARIABLES,
+                env=os.environ | SINGLE_THREAD_VARIABLES,
                 process_group=0,
             )
             self._processes.append(self.enter_context(process))
