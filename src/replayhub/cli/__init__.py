@@ -9,8 +9,8 @@ from replayhub.cli.output import escape_text
 from replayhub.errors import ReplayHubError
 
 _COMMAND_NAMES = (
-    "agent audit demo deploy-files doctor egress experiment export hub init kit list "
-    "outbox prune publish pull schema site status up verify"
+    "agent audit dashboard demo deploy-files doctor egress experiment export hub init kit list "
+    "outbox prune publish pull schema site status up usage verify"
 )
 
 

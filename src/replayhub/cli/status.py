@@ -21,13 +21,7 @@ Row = tuple[object, ...]
 AGENT_HEADER = "AGENT,LAST PULL,LAG,BACKLOG,UNCOMMITTED,REJECTED"
 SITE_HEADER = "SITE,STATE,REPORTED,DOWNLOAD LAG,OUTBOX LAG,SEGMENTS,OUTBOX,PREFETCH BACKLOG,CACHE,FREE"
 
-
-@click.command("status")
-@kit_option
-@click.option("--watch", is_flag=True, help="Refresh until interrupted.")
-@click.option("--interval", "interval_seconds", type=TIMEOUT, default="2s", help="The delay between refreshes.")
-@click.option("--check", is_flag=True, help="Exit with 1 if there is a problem.")
-@click.option(
+max_lag_option = click.option(
     "--max-lag",
     "max_lag_seconds",
     type=DURATION,
@@ -35,6 +29,14 @@ SITE_HEADER = "SITE,STATE,REPORTED,DOWNLOAD LAG,OUTBOX LAG,SEGMENTS,OUTBOX,PREFE
     show_default=True,
     help="A site whose downloads or outbox are further behind is a problem.",
 )
+
+
+@click.command("status")
+@kit_option
+@click.option("--watch", is_flag=True, help="Refresh until interrupted.")
+@click.option("--interval", "interval_seconds", type=TIMEOUT, default="2s", help="The delay between refreshes.")
+@click.option("--check", is_flag=True, help="Exit with 1 if there is a problem.")
+@max_lag_option
 @create_timeout_option("3s", "each node")
 @json_option
 def command(

@@ -101,6 +101,10 @@ class NodeDirectory:
         return self.path / "egress.jsonl"
 
     @property
+    def traffic_path(self) -> Path:
+        return self.path / "traffic.db"
+
+    @property
     def data_path(self) -> Path:
         return self.path / "data"
 

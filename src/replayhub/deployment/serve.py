@@ -43,6 +43,7 @@ from replayhub.migrations.owner_inference import OwnerInference
 from replayhub.migrations.quarantine import restore_quarantined_files
 from replayhub.monitoring.loop_lag import measure_loop_lag
 from replayhub.monitoring.metrics import NodeMetrics
+from replayhub.monitoring.usage_service import serve_usage
 from replayhub.names import parse_address
 from replayhub.node.environment import Environment
 from replayhub.site.outbox.queue import read_unsaved_sizes
@@ -222,9 +223,10 @@ class _NodeProcess:
                     await self._verify_owner(node, metrics, endpoint, stop_requested)
                     if stop_requested.is_set():
                         return
+                    usage = serve_usage(node, metrics, self._directory.traffic_path)
                     application = Application(node, metrics)
                     renewer = renewal.CredentialRenewer(node, self._directory, self._dialer, endpoint)
-                    async with self._run_node(node), endpoint.serve(application, thread_count):
+                    async with self._run_node(node), usage, endpoint.serve(application, thread_count):
                         logger.info("%s is listening on %s.", node.name, listen)
                         node.start_task(application.connections.enforce_limits(endpoint.port))
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))

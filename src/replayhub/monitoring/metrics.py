@@ -1,5 +1,6 @@
 """A node's `/metrics`."""
 
+import contextlib
 import hmac
 import time
 from collections.abc import Iterable
@@ -8,8 +9,11 @@ from pathlib import Path
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector, generate_latest
 
 from replayhub.config_files import read_text
+from replayhub.errors import ReplayHubError
 from replayhub.monitoring.loop_lag import LAG_BUCKETS
 from replayhub.monitoring.status_metrics import DESCRIPTIONS, Sample, generate_samples
+from replayhub.monitoring.traffic import TrafficMeter
+from replayhub.names import validate_segment_id
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.exchange import Exchange
 from replayhub.transport.messages.status import GetStatus
@@ -23,6 +27,7 @@ DURATION_BUCKETS = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 120)
 
 class NodeMetrics:
     def __init__(self, node: Service, token_path: Path) -> None:
+        self.traffic: TrafficMeter | None = None  # Only a hub has one.
         self._node = node
         self._token_path = token_path
         self._pools = [value for value in vars(node).values() if isinstance(value, AdmissionPool)]
@@ -52,6 +57,13 @@ class NodeMetrics:
             self._bytes.labels(exchange.route).inc(exchange.streamed_bytes)
             if exchange.status < 400:
                 self._durations.labels(exchange.route).observe(time.monotonic() - exchange.start_time)
+            if self.traffic and exchange.streamed_bytes:
+                with contextlib.suppress(ReplayHubError):  # The token was revoked during the transfer.
+                    client, segment_id = self._node.authenticate(exchange.get_token()), exchange.path.rpartition("/")[2]
+                    is_upload = exchange.route != "download"
+                    self.traffic.record_transfer(
+                        client, validate_segment_id(segment_id), exchange.streamed_bytes, is_upload=is_upload
+                    )
 
     async def render_metrics(self, token: str) -> bytes:
         if not self._is_scrape_token(token):
