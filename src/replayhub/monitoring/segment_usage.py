@@ -4,7 +4,10 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+
+import msgspec
+import zstandard
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Add
@@ -35,7 +38,13 @@ class _Block:
     position_count: int | None = None  # None until the block has been read, and if its sums must not be reused.
     min_time: float = math.inf
     max_time: float = -math.inf
-    sums: Sums = field(default_factory=dict)
+    packed_sums: bytes = b""  # Compressed, because 20 million segments have 1,200 blocks of up to thousands of groups.
+
+    def store_sums(self, sums: Sums) -> None:
+        self.packed_sums = zstandard.compress(msgspec.msgpack.encode(sums))
+
+    def load_sums(self) -> Sums:
+        return msgspec.msgpack.decode(zstandard.decompress(self.packed_sums), type=Sums)
 
 
 class SegmentUsage:
@@ -56,8 +65,9 @@ class SegmentUsage:
             start = ((first >> BLOCK_BITS) + 1) << BLOCK_BITS
             # The positions of a stream are consecutive, and no block has two streams.
             span = range(first, first + 1 + positions.rank(start - 1) - positions.rank(first))
-            for key, values in (await self._sum_block(span, request.since)).items():
-                totals[key] = [total + value for total, value in zip(totals[key], values, strict=True)]
+            for key, (count, decoded_bytes, stored_bytes) in (await self._sum_block(span, request.since)).items():
+                total = totals[key]
+                total[:] = total[0] + count, total[1] + decoded_bytes, total[2] + stored_bytes
             await asyncio.sleep(0)
             if get_time() >= end_time:
                 break
@@ -69,20 +79,22 @@ class SegmentUsage:
     async def _sum_block(self, span: range, since: float) -> Sums:
         block = self._blocks.get(span.start >> BLOCK_BITS)
         if block and block.position_count == len(span) and not block.min_time < since <= block.max_time:
-            return block.sums if since <= block.min_time else {}
+            return block.load_sums() if since <= block.min_time else {}
         # It is registered first, so that a prune during the scan removes it.
         block = self._blocks[span.start >> BLOCK_BITS] = _Block()
+        sums: Sums = {}
         selected: Sums = {}
         is_final = True
         for offset in range(0, len(span), PAGE_POSITION_COUNT):
             adds = self._catalog.read_listed_adds(list(span[offset : offset + PAGE_POSITION_COUNT])).values()
             times = [add.time for add in adds]
             block.min_time, block.max_time = min([block.min_time, *times]), max([block.max_time, *times])
-            _add_segments(block.sums, adds)
+            _add_segments(sums, adds)
             if since:
                 _add_segments(selected, (add for add in adds if add.time >= since))
             # A later add that names the publisher would be listed instead of one that does not.
             is_final = is_final and all(is_publisher(*names) for names in {(add.site, add.agent) for add in adds})
             await asyncio.sleep(0)
+        block.store_sums(sums)
         block.position_count = len(span) if is_final else None
-        return selected if since else block.sums
+        return selected if since else sums
