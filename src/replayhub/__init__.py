@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from replayhub.client.receipts import Receipt
     from replayhub.client.replay_buffer import ReplayBuffer
     from replayhub.client.segments import Segment
+    from replayhub.client.timings import Timings
     from replayhub.transport.messages.agent import Backlog, Sample
 
 __all__ = [
@@ -50,6 +51,7 @@ __all__ = [
     "SchemaMismatchError",
     "Segment",
     "SegmentPrunedError",
+    "Timings",
     "UnavailableError",
     "WaitTimeoutError",
 ]
@@ -64,6 +66,7 @@ _LAZY_MODULES = {
     "ReplayBuffer": "client.replay_buffer",
     "Sample": "transport.messages.agent",
     "Segment": "client.segments",
+    "Timings": "client.timings",
 }
 
 

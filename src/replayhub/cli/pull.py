@@ -88,7 +88,12 @@ def command(
             segment_count, segment_bytes = segment_count + 1, segment_bytes + segment.size
             progress.show_message(f"Pulled {format_count(segment_count, 'segment')} ({format_size(segment_bytes)})")
     print_result(
-        {"segment_count": segment_count, "segment_bytes": segment_bytes, "pending_count": segments.pending_count},
+        {
+            "segment_count": segment_count,
+            "segment_bytes": segment_bytes,
+            "pending_count": segments.pending_count,
+            "timings": segments.timings,
+        },
         f"Wrote {format_count(segment_count, 'segment')} ({format_size(segment_bytes)}) to {output_directory}.",
         as_json=as_json,
     )

@@ -11,12 +11,14 @@ from msgspec import structs
 from replayhub.client.connection import MAX_RETRY_SECONDS, Deadline, clamp_socket_timeout
 from replayhub.client.segments import MIN_READ_TIMEOUT_SECONDS, Segment, has_lease, load_cached_file, read_segment
 from replayhub.client.session_channel import SessionChannel
+from replayhub.client.timings import StageTimer, Timings
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.transport.messages.agent import MAX_PULL_BATCH_SIZE, CountPending, Delivery, Pull, PullBatch, PullOrder
 from replayhub.transport.messages.reader import LocateSegment
 
 BATCH_SECONDS = 0.1  # Of the learner's time, in a pull that is likely to end early.
 INITIAL_LOOKAHEAD_COUNT = 3
+STAGES = ("site", "download", "idle", "read", "learner")
 
 
 @dataclass(frozen=True)
@@ -44,12 +46,18 @@ class PullIterator(Iterator[Segment]):
         self._options = options
         self._end, self._wait = Deadline(options.max_seconds), Deadline(options.wait_seconds)
         self._first_yield_time = 0.0
+        self._timer = StageTimer(STAGES)
         with channel.hold_session():
             self._session.pull_number += 1
             self._pull_number = self._session.pull_number
             if options.order == "newest":  # They may no longer be the newest.
                 self._session.return_unyielded()
         self._segments = self._generate_segments()
+
+    @property
+    def timings(self) -> Timings:
+        """Where the time has gone, from the first request for a segment until the latest one has ended."""
+        return self._timer.get_timings()
 
     def __iter__(self) -> Self:
         return self
@@ -60,6 +68,7 @@ class PullIterator(Iterator[Segment]):
             with self._channel.hold_session():
                 if session.pull_number != self._pull_number:
                     raise StopIteration  # A later pull has taken over what this one has not yielded.
+                self._timer.start_stage("site")
                 self._channel.open_session()  # An interrupted load must discard the unyielded deliveries first.
                 segment = next(self._segments)
                 if not self._yielded_count:
@@ -67,8 +76,10 @@ class PullIterator(Iterator[Segment]):
                 session_id = session.id
                 delivery, self._yielded_count = session.unyielded[segment.id], self._yielded_count + 1
                 session.mark_yielded(segment.id)
+                self._timer.start_stage("learner")
             return segment
         except StopIteration:
+            self._timer.stop()
             raise
         except BaseException:
             # R15: no commit may cover a segment that an exception kept from the caller. A signal handler can raise one
@@ -78,6 +89,7 @@ class PullIterator(Iterator[Segment]):
                     session.unyielded[delivery.segment.id] = delivery
                     self._yielded_count -= 1
                 self._segments = self._generate_segments()  # A generator that has raised would appear exhausted.
+                self._timer.start_stage("learner")
             raise
 
     @property
@@ -110,10 +122,12 @@ class PullIterator(Iterator[Segment]):
                     break
             if unreadable_ids and not has_yielded:
                 time.sleep(min(MAX_RETRY_SECONDS, self._get_poll_seconds(deadline)))
+            self._timer.start_stage("site")
             was_waiting, batch = self._is_waiting, self._request_batch(deadline)
             is_finished, is_stalled = batch.is_finished, not (batch.has_progress or was_waiting)
             if not is_stalled:
                 deadline.restart_timer()
+        self._timer.start_stage("site")
         self._channel.commit_if_automatic()
 
     def _get_poll_seconds(self, deadline: Deadline) -> float:
@@ -131,6 +145,8 @@ class PullIterator(Iterator[Segment]):
         batch = self._channel.call(lambda: self._create_request(deadline))
         self._session.receive_batch(batch)
         self._lost_count = batch.lost_count
+        self._timer.reassign_seconds("download", batch.download_seconds, batch.source_names)
+        self._timer.reassign_seconds("idle", batch.idle_seconds)
         return batch
 
     def _create_request(self, deadline: Deadline) -> Pull:
@@ -179,6 +195,7 @@ class PullIterator(Iterator[Segment]):
                 return
             if delivery.segment.id not in unyielded or delivery.segment.id in self._session.published_ids:
                 continue
+            self._timer.start_stage("read")
             try:
                 data = self._read_delivery(delivery)
             except SegmentPrunedError:

@@ -21,8 +21,10 @@ from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.lost_positions import LostPositions
 from replayhub.site.delivery.prefetch import RETRY_SECONDS, Prefetcher
 from replayhub.site.delivery.pull_scan import Candidate, PullScan
+from replayhub.site.delivery.pull_waits import PullWaits
 from replayhub.site.recovery.procedure import is_registered
 from replayhub.store.cache import SegmentCache
+from replayhub.transfer.events import Direction
 from replayhub.transport.messages.agent import CountPending, Delivery, Pull, PullBatch, ReportProgress
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.status import SegmentEntry
@@ -66,11 +68,12 @@ class Deliverer:
 
     async def handle_pull(self, _principal: Principal, request: Pull) -> PullBatch:
         await self._lost_positions.update_positions()
-        batch = await self._wait_for_batch(request)
+        waits = PullWaits(self._node.downloader.planner.links[Direction.DOWNLOAD])
+        batch = await self._wait_for_batch(request, waits)
         batch.disk = self._node.disk.get_version()
-        return batch
+        return waits.annotate_batch(batch)
 
-    async def _wait_for_batch(self, request: Pull) -> PullBatch:
+    async def _wait_for_batch(self, request: Pull, waits: PullWaits) -> PullBatch:
         deadline, min_scan_end_time = get_time() + request.wait_seconds, get_time() + MIN_SCAN_SECONDS
         initial_progress, has_waited = self._node.fetcher.get_progress(), False
         while True:
@@ -95,7 +98,8 @@ class Deliverer:
                 scan.request_downloads(request.limit + request.lookahead_count - len(batch))
             wait_seconds = min(deadline, scan.end_time) - get_time()
             if not deliveries and scan.is_finished and request.wait_for_new and wait_seconds > 0:
-                await self._node.catalog.changed.wait_until(lambda: scan.has_arrivals, wait_seconds)  # noqa: B023
+                with waits.measure_idle():
+                    await self._node.catalog.changed.wait_until(lambda: scan.has_arrivals, wait_seconds)  # noqa: B023
                 continue
             is_late = get_time() >= (max(deadline, min_scan_end_time) if has_advanced else deadline)
             if deliveries or scan.is_finished or is_late:
@@ -109,7 +113,8 @@ class Deliverer:
                 if scan.lost:  # An upload takes many steps of the event loop, and each would wait for a whole window.
                     await asyncio.sleep(min(get_time() - start_time, RETRY_SECONDS))
             else:
-                await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, wait_seconds))
+                with waits.measure_download():
+                    await self._prefetcher.download_ended.wait(min(RETRY_SECONDS, wait_seconds))
                 scan.retry_deferred()
                 has_waited = True
 

@@ -116,6 +116,9 @@ class PullBatch(msgspec.Struct):
     lost_count: int = 0  # Unseen segments that the pull has left out, because no hub has a copy.
     has_progress: bool = False  # During the wait, the site searched its catalog, or received bytes that the pull needs.
     disk: DiskVersion | None = None  # Contains the hand-over.
+    download_seconds: float = 0.0  # For how long the request waited for the site's downloads.
+    source_names: list[str] = []  # The hubs and relays that the site was downloading from meanwhile.
+    idle_seconds: float = 0.0  # For how long it waited, because of `wait_for_new`, for a segment to be listed.
 
 
 class Pull(SessionRequest[PullBatch]):
