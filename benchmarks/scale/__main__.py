@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from benchmarks.scale import agent, cap_lag, damage, join, outage, partition, payloads, prune, restart, storm
+from benchmarks.scale import agent, cap_lag, damage, join, mesh, outage, partition, payloads, prune, restart, storm
 from benchmarks.scale.network import Scale, VerificationError
 
 SCENARIOS = {
@@ -16,6 +16,7 @@ SCENARIOS = {
     "storm": storm.run_scenario,
     "restart": restart.run_scenario,
     "join": join.run_scenario,
+    "mesh": mesh.run_scenario,
     "agent": agent.run_scenario,
     "payloads": payloads.run_scenario,
     "rebuild": payloads.run_rebuild_scenario,

@@ -27,7 +27,7 @@ class Network:
         self.fault_probability = 0.0
         self.piece_bytes = world.block_bytes or PRODUCTION_BLOCK_BYTES  # The mean. Pieces do not align with blocks.
         self._world = world
-        self._latency_seconds = world.generator.choice([0.001, 0.01, 0.04])
+        self.latency_seconds = world.generator.choice([0.001, 0.01, 0.04])
         self._links = {}
 
     def inject_fault(self, name, generator):
@@ -36,7 +36,7 @@ class Network:
         return is_injected
 
     def draw_latency(self, generator):
-        return self._latency_seconds * generator.uniform(0.2, 2.0)
+        return self.latency_seconds * generator.uniform(0.2, 2.0)
 
     def send_packet(self, sender, receiver, deliver):
         generator = self._world.get_generator("messages", sender, receiver)

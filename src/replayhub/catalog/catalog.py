@@ -25,6 +25,7 @@ class Catalog(CatalogView):
     def __init__(self, database: Database, initial_settings: Iterable[Setting] = ()) -> None:
         super().__init__(database, initial_settings)
         self.merge_monitor = MergeMonitor(self.vector)
+        self.own_streams: set[int] = set()  # Those to which this process has appended.
         # Listeners maintain derived state in the transaction in which records take effect. They must be idempotent.
         self.add_listeners: list[Callable[[Transaction, list[Add]], None]] = []
         self.prune_listeners: list[Callable[[Transaction, list[str]], None]] = []
@@ -36,6 +37,7 @@ class Catalog(CatalogView):
 
         bodies = list(map(msgspec.msgpack.encode, records))
         validate_run(Run(stream, 1, list(bodies)))  # Peers would refuse it, and so everything after it.
+        self.own_streams.add(stream)
 
         def write_records(transaction: Transaction) -> Dot:
             stored_head, effective_head = self._open_stream(transaction, stream)

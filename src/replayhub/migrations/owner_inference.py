@@ -13,11 +13,10 @@ from typing import Any, NoReturn, cast
 from replayhub.catalog.records import Dot
 from replayhub.catalog.settings import Setting, Settings, SiteRegistration
 from replayhub.catalog.vectors import VectorSummary
-from replayhub.concurrency import Signal
 from replayhub.errors import UnavailableError
 from replayhub.hub.auth.authentication import Authenticator
 from replayhub.hub.hub import Hub
-from replayhub.node.links import HubLink, call_each
+from replayhub.node.links import HubLink, LinkSignal, call_each
 from replayhub.site.site import Site
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import R, Request, Upload
@@ -43,7 +42,7 @@ class OwnerInference:
         self._refuse_data = refuse_data
         settings, environment = Settings(initial_settings), node.environment  # Not those of the catalog in question.
         members = [member for member in settings.list_members() if member.name != node.name]
-        self._links = [HubLink(environment, member, Signal()) for member in members]
+        self._links = [HubLink(environment, member, LinkSignal()) for member in members]
         self._authenticator = Authenticator(settings, environment.get_wall_time, accept_expired_tokens=True)
         self._generation = (node.database.get_value("disk", dict[str, Any]) or {}).get("generation")
 

@@ -59,6 +59,7 @@ class CatalogFollower:
         get_wall_time: Callable[[], float],
     ) -> None:
         self.peer_checks: PeerChecks | None = None
+        self.report_missed_records: Callable[[], None] = lambda: None  # Called once an overdue record is stored.
         self._needs_signature: dict[str, bool] = {}
         self._catalog = catalog
         self._seal = seal
@@ -162,7 +163,10 @@ class CatalogFollower:
             link.heads = link.heads if heads is None else heads
             link.needs_full_vector |= heads is None
         if not self.is_sealed:
+            has_missed_records = not covers(self._catalog.vector.heads, response.overdue_heads)
             await self._catalog.merge_runs(response.runs, values={f"witness/{link.name}": response.hub.disk})
+            if has_missed_records:
+                self.report_missed_records()
             if response.is_complete and not link.get_sync_after(exchange_number):
                 link.completed_sync = CompletedSync(
                     exchange_number,

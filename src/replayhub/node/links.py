@@ -20,6 +20,8 @@ from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 logger = logging.getLogger(__name__)
 
 ROUND_TRIP_SAMPLE_COUNT = 5
+UNPACED_HUB_COUNT = 6  # In a larger network, nodes pace the work that would otherwise grow with each further hub.
+CONTACT_NOTIFICATION_SECONDS = 0.2
 
 
 class CompletedSync(NamedTuple):
@@ -33,8 +35,29 @@ class CompletedSync(NamedTuple):
     is_hub_salvaging: bool
 
 
+class LinkSignal(Signal):
+    """Each notification wakes tasks of every link, and every exchange causes two. So those of exchanges are paced."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.is_paced = False
+        self._is_scheduled = False
+
+    def notify_contact(self) -> None:
+        """Notify of an exchange over a link that was up already, with a hub process that was known already."""
+        if not self.is_paced:
+            self.notify()
+        elif not self._is_scheduled:
+            self._is_scheduled = True
+            asyncio.get_running_loop().call_later(CONTACT_NOTIFICATION_SECONDS, self._notify_scheduled)
+
+    def _notify_scheduled(self) -> None:
+        self._is_scheduled = False
+        self.notify()
+
+
 class HubLink:
-    def __init__(self, environment: Environment, member: HubMember, changed: Signal) -> None:
+    def __init__(self, environment: Environment, member: HubMember, changed: LinkSignal) -> None:
         self.name = member.name
         self.url = member.url
         self.channel = environment.create_channel(member.url)
@@ -78,21 +101,22 @@ class HubLink:
         return completed is not None and completed.is_hub_ready
 
     def observe_state(self, state: HubState) -> None:
-        if self.state is None or self.state.disk.incarnation != state.disk.incarnation:
+        is_new_process = self.state is None or self.state.disk.incarnation != state.disk.incarnation
+        if is_new_process:
             self.session = self._create_nonce()
             self.heads = None
             self.remote_session = 0
         self.state = state
         self.last_contact_time = get_time()
-        self._changed.notify()
+        (self._changed.notify if is_new_process else self._changed.notify_contact)()
 
     def record_success(self) -> None:
         if self.error:
             logger.info("Hub %s is reachable.", self.name)
-        self.is_up, self.error = True, None
+        was_up, self.is_up, self.error = self.is_up, True, None
         self.is_refusing_sync = False
         self.last_success_time = get_time()
-        self._changed.notify()
+        (self._changed.notify_contact if was_up else self._changed.notify)()
 
     def record_error(self, error: ReplayHubError) -> None:
         """Log the first error of an outage, and a release mismatch, which usually follows the outage of an upgrade."""
@@ -111,7 +135,7 @@ class HubLinks:
     """One link for each member other than this node."""
 
     def __init__(self, environment: Environment, catalog: Catalog, own_name: str) -> None:
-        self.changed = Signal()
+        self.changed = LinkSignal()
         self._environment = environment
         self._catalog = catalog
         self._own_name = own_name
@@ -146,6 +170,7 @@ class HubLinks:
                 for member in settings.list_members()
                 if member.name != self._own_name
             }
+            self.changed.is_paced = len(settings.list_members()) > UNPACED_HUB_COUNT
             self.changed.notify()
         return self._links
 

@@ -11,13 +11,13 @@ from replayhub.catalog.vectors import Heads, count_missing, covers
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
 from replayhub.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from replayhub.hub.catalog.peer_authentication import PeerAuthenticator, repeats_nonce
+from replayhub.hub.catalog.relay_schedule import RelaySchedule
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
 from replayhub.transport.messages.sync import HubState, Sync, SyncResponse
 from replayhub.transport.service import Principal
 
-RELAY_DELAY_SECONDS = (0.1, 0.3)
 STARTUP_POLL_SECONDS = 0.1
 PEER_SILENCE_SECONDS = 2 * POLL_SECONDS
 POLL_ID_LIMIT = 128
@@ -38,6 +38,8 @@ class AntiEntropy:
         self._catalog = node.catalog
         self._get_state = get_state
         self._trust = node.follower.peer_checks = PeerAuthenticator(node.name, node.links, node.environment.signer)
+        self._relays = RelaySchedule(node.catalog, node.links, node.environment.random)
+        node.follower.report_missed_records = self._relays.broadcast_records
         self._last_poll_times: dict[str, float] = {}
         self._backlog_link: HubLink | None = None
         self._backlog_request_time = 0.0
@@ -113,15 +115,16 @@ class AntiEntropy:
             await self._merge_pushed_runs(request, heads, is_verified=is_verified)
         elif request.id_limit:
             self.check_synced()  # The sender is not verified. It would repeat an incomplete exchange at once.
+        overdue_heads: Heads = {}
         id_limit = 0  # Until this hub has synced, a token alone gets the vector and the nonce to sign, but no record.
         if is_verified or self.has_synced():
             id_limit = request.id_limit
             await self._catalog.confirm_pending(request.summary.heads)
             if heads is not None:
-                await self._wait_for_records(heads, request.wait_seconds)
+                overdue_heads = await self._relays.hold_poll(request.sender, heads, request.wait_seconds)
         response = self._create_response(self.get_stored_heads(), heads, request.received_heads, id_limit)
         response.summary = self._catalog.vector.summarize(in_full=request.summary.remainder_hash is None)
-        response.session = session
+        response.session, response.overdue_heads = session, overdue_heads
         response.needs_signature = not repeats_nonce(link, request)
         response.removed_hubs = self._catalog.settings.list_removed_hub_names()
         return response
@@ -134,15 +137,6 @@ class AntiEntropy:
         await self._catalog.merge_runs(request.runs if is_verified else _select_adds(request))
         if is_verified and peer_heads is not None and covers(self._catalog.vector.heads, peer_heads):
             self._has_synced = True  # It has every withdrawal in effect at that peer, as if it had dialled it.
-
-    async def _wait_for_records(self, peer_heads: Heads, wait_seconds: float) -> None:
-        """Wait until the peer lacks a record. Relayed records are batched, since their origin sends them too."""
-        catalog = self._catalog
-        if not covers(peer_heads, self.get_stored_heads()):
-            return
-        if await catalog.changed.wait_until(lambda: not covers(peer_heads, self.get_stored_heads()), wait_seconds):
-            delay_seconds = min(wait_seconds, self._node.environment.random.uniform(*RELAY_DELAY_SECONDS))
-            await catalog.changed.wait_until(lambda: not covers(peer_heads, catalog.pending_heads), delay_seconds)
 
     def _create_response(
         self, offered_heads: Heads, stored_heads: Heads | None, received_heads: Heads, id_limit: int

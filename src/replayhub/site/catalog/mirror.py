@@ -1,27 +1,39 @@
 """Mirrors the catalog, and ranks the hubs for this site.
 
 The best hub streams records. The others are polled less often, which keeps their health known and their connections
-open, and delivers records that the best hub cannot see.
+open, and delivers records that the best hub cannot see. With many hubs, a site polls most of them so rarely that its
+requests hardly grow with their number. It then streams from the second hub too, in larger batches, and so does not wait
+for a poll after the best hub has vanished.
 """
 
 import asyncio
+import functools
 import logging
 
 from blake3 import blake3
 
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
-from replayhub.node.links import HubLink
+from replayhub.node.links import UNPACED_HUB_COUNT, HubLink
 
 logger = logging.getLogger(__name__)
 
 BATCHING_DELAY_SECONDS = 0.05
+SECOND_BATCHING_DELAY_SECONDS = 0.2
 STANDBY_POLL_SECONDS = (2.0, 3.0)
+FOLLOWED_HUB_COUNT = 3
+PACING_SECONDS_PER_HUB = 1.5
+MAX_PACING_SECONDS = 8.0  # With STANDBY_POLL_SECONDS, below the MAX_SILENT_SECONDS of a site.
 SERVED_PING_BACK_OFF_SECONDS = 10.0
 UNSERVED_PING_BACK_OFF_SECONDS = 30.0
 CATCH_UP_POLL_SECONDS = 0.25
 CATCH_UP_ID_LIMIT = 64
 DISTANCE_STEP_SECONDS = 0.02  # Smaller differences are mostly noise.
+
+
+@functools.cache
+def _compute_tiebreak(site_name: str, hub_name: str) -> bytes:
+    return blake3(f"{site_name}/{hub_name}".encode()).digest(8)
 
 
 class CatalogMirror:
@@ -38,9 +50,13 @@ class CatalogMirror:
 
         def get_rank(link: HubLink) -> tuple[bool, bool, int, bytes]:
             is_isolated = not (link.state and link.state.has_peer)
-            tiebreak = blake3(f"{self._node.name}/{link.name}".encode()).digest(8)
             distance = int(link.round_trip_seconds / DISTANCE_STEP_SECONDS) if by_distance else 0
-            return is_isolated, link.name != self._preferred_hub, distance, tiebreak
+            return (
+                is_isolated,
+                link.name != self._preferred_hub,
+                distance,
+                _compute_tiebreak(self._node.name, link.name),
+            )
 
         return sorted(self._node.links.list_reachable(), key=get_rank)
 
@@ -72,6 +88,10 @@ class CatalogMirror:
                 self._record_catch_up()
                 await asyncio.sleep(BATCHING_DELAY_SECONDS)
             return
+        if self._is_second(link):
+            await follower.exchange_records(link, POLL_SECONDS, SYNC_ID_LIMIT)
+            await changed.wait_until(is_best, SECOND_BATCHING_DELAY_SECONDS)
+            return
         # While the best hub sends the whole catalog, large batches from the others would only repeat it.
         id_limit = SYNC_ID_LIMIT if self.has_caught_up else CATCH_UP_ID_LIMIT
         interval_seconds = CATCH_UP_POLL_SECONDS
@@ -79,7 +99,25 @@ class CatalogMirror:
             self._record_catch_up()
             if self._node.is_ready:
                 interval_seconds = self._node.environment.random.uniform(*STANDBY_POLL_SECONDS)
-        await changed.wait_until(is_best, interval_seconds)
+        await changed.wait_until(lambda: is_best() or self._is_second(link), interval_seconds)
+        await changed.wait_until(lambda: not self._may_defer_poll(link), self._get_pacing_seconds())
+
+    def _get_pacing_seconds(self) -> float:
+        """Return the further delay between the polls of a hub that this site does not follow."""
+        excess_count = max(0, len(self._node.links.list_reachable()) - UNPACED_HUB_COUNT)
+        is_paced = excess_count and self.has_caught_up and self._node.is_ready
+        return min(MAX_PACING_SECONDS, excess_count * PACING_SECONDS_PER_HUB) if is_paced else 0.0
+
+    def _is_second(self, link: HubLink) -> bool:
+        return self._get_pacing_seconds() > 0 and self.rank_hubs()[1] is link
+
+    def _may_defer_poll(self, link: HubLink) -> bool:
+        """A hub that the best one cannot reach may have failed, or may have records that the best one lacks."""
+        if not (self._get_pacing_seconds() and link.state and link.state.is_ready):
+            return False
+        followed_links = self.rank_hubs()[:FOLLOWED_HUB_COUNT]
+        best_state = followed_links[0].state
+        return link not in followed_links and best_state is not None and link.name not in best_state.unreachable_hubs
 
     def _record_catch_up(self) -> None:
         if not self.has_caught_up:

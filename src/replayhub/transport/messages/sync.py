@@ -55,6 +55,7 @@ class SyncResponse(msgspec.Struct, omit_defaults=True):
     needs_full_vector: bool = False
     pending_heads: Heads = {}
     summary: VectorSummary | None = None  # Sent to hubs only.
+    overdue_heads: Heads = {}  # The requester should have had these records from their origins. Sent to hubs only.
     session: int = 0
     needs_signature: bool = False  # This hub has not dialled the requester's process. Sent to hubs only.
     removed_hubs: list[str] = []  # Sent to hubs only.

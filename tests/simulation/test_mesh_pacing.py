@@ -1,0 +1,79 @@
+"""With over six hubs, relays and standby polls are paced, and every site still learns of a save promptly."""
+
+import asyncio
+import itertools
+from collections import Counter
+
+from benchmarks.scale.simulated_mesh import measure_delay, measure_delay_after_death, run_mesh
+from replayhub.transport.messages.sync import Sync
+
+HUB_COUNT = 10
+SITE_COUNT = 3
+
+
+async def measure_steady_saves(world, hubs):
+    saves = []
+    for hub in itertools.islice(itertools.cycle(hubs), 16):
+        saves.append(asyncio.create_task(measure_delay(world, hub)))
+        await asyncio.sleep(0.25)
+    return await asyncio.gather(*saves)
+
+
+def test_requests_are_paced_without_delaying_a_save():
+    async def run_scenario(world):
+        counts = Counter()
+        world.observe_messages(
+            lambda item: isinstance(item, Sync) and counts.update(["hub" if item.sender else "site"])
+        )
+        await asyncio.sleep(4)
+        counts.clear()
+        await asyncio.sleep(8)
+        assert counts["site"] / 8 / SITE_COUNT < 3.7  # Unpaced: 4.5.
+        counts.clear()
+        assert max(await measure_steady_saves(world, world.hubs)) < 0.25
+        assert counts["hub"] / 4 / HUB_COUNT < 23  # Unpaced: 25.
+
+    run_mesh(run_scenario, 0, HUB_COUNT, SITE_COUNT)
+
+
+def test_add_at_one_peer_reaches_every_site_after_its_origin_has_vanished():
+    async def run_scenario(world):
+        await asyncio.sleep(4)
+        for site in world.sites:
+            origin = world.machines[site.node.mirror.rank_hubs()[0].name]
+            peer = world.machines[site.node.mirror.rank_hubs()[-1].name]
+            assert await measure_delay_after_death(world, origin, peer) < 0.55
+            await asyncio.sleep(3.37)
+
+    run_mesh(run_scenario, 0, HUB_COUNT, SITE_COUNT)
+
+
+def test_hub_that_missed_an_add_relays_it_to_all_peers_at_once():
+    async def run_scenario(world):
+        await asyncio.sleep(4)
+        origin, peer, relay, *others = world.hubs
+        delay = asyncio.create_task(measure_delay_after_death(world, origin, peer))
+        await world.wait_until(lambda: origin.node.catalog.pending_heads)
+        world.network.dropped_pairs |= {(peer.name, hub.name) for hub in others}
+        await world.wait_until(lambda: relay.node.catalog.add_positions)
+        await asyncio.sleep(0.1)  # The shortest delay of a batched relay.
+        assert sum(bool(hub.node.catalog.add_positions) for hub in others) >= len(others) - 1
+        await delay
+
+    run_mesh(run_scenario, 0, HUB_COUNT, SITE_COUNT)
+
+
+def test_site_polls_the_hubs_that_its_best_hub_cannot_reach():
+    async def run_scenario(world):
+        await asyncio.sleep(4)
+        site, hubs = world.sites[0], [world.machines[link.name] for link in world.sites[0].node.mirror.rank_hubs()]
+        pairs = {(inner.name, outer.name) for inner in hubs[-2:] for outer in hubs[:-2]}
+        world.network.dropped_pairs |= pairs | {pair[::-1] for pair in pairs}
+        await asyncio.sleep(5)
+        links = [site.node.links.get_link(hub.name) for hub in hubs[-2:]]
+        exchange_counts = [link.exchange_count for link in links]
+        await asyncio.sleep(7)
+        assert all(link.exchange_count >= count + 2 for link, count in zip(links, exchange_counts, strict=True))
+        assert await measure_delay(world, hubs[-1]) < 3.5
+
+    run_mesh(run_scenario, 0, HUB_COUNT, SITE_COUNT)
