@@ -9,7 +9,7 @@ import pytest
 
 from replayhub.catalog.records import Dot
 from replayhub.catalog.vectors import VectorSummary
-from replayhub.transport.messages import admin, agent, safety, status, sync
+from replayhub.transport.messages import admin, agent, batch, safety, status, sync
 from replayhub.transport.messages.base import MSGPACK_TYPE, get_request_path
 from replayhub.transport.release import RELEASE_PREFIX
 from tests.harness import publish_saved
@@ -21,6 +21,7 @@ REQUESTS = [
     ("site", sync.Sync(VectorSummary({6: 1}, b"h" * 16), 10, witnessed_disk=sync.DiskVersion(1, 1, 1, b"mac"))),
     ("site", sync.GetRecords([Dot(6, 1)])),
     ("site", sync.GetRangeHashes(6, [(1, 1)])),
+    ("site", batch.ReadSegmentBatch([ID])),
     ("operator", status.ListSegments(status.SegmentFilter(["liver"], since=1.0))),
     ("operator", admin.AuditCatalog("6:1")),
     ("operator", admin.ScrubReplicas("1:1")),

@@ -11,6 +11,7 @@ from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ReplayHubError, UnreachableError
 from replayhub.transfer.events import Priority
 from replayhub.transport.messages.base import ErrorResponse, get_response_type
+from replayhub.transport.messages.batch import SegmentBatch
 from replayhub.transport.segment_sender import is_bounded_range, parse_range
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download, ReadRequest
 from tests.simulation.loop import current_process
@@ -83,6 +84,11 @@ class SimulatedChannel:
             self._world.oracle.observe_message(request)
             response = await node.handle_request(principal, request)
             self._world.oracle.observe_message(response)
+            if isinstance(response, SegmentBatch):
+                self._world.counts["transfer: batch of several segments"] += len(response.files) > 1
+                byte_count, network = sum(map(len, response.files.values())), self._world.network
+                end_time = network.reserve_links(self._target_name, self._process.name, byte_count)
+                await asyncio.sleep(end_time - self._world.loop.time())
             send_response(copy_message(response, get_response_type(type(request))))
 
         return await self._wait_for_response(self._send_request(handle_call), timeout_seconds)

@@ -36,7 +36,10 @@ FIXED_CONSTANTS = {
     "catalog.catalog.MIN_BULK_ID_COUNT": 4,
     "segment.header.MAX_HEADER_BYTES": 320,
     "store.compression.MIN_COMPRESSED_SEGMENT_BYTES": 750,
+    "store.deferred_file.MAX_DEFERRED_FILE_BYTES": 800,
+    "store.incoming.MAX_INLINE_HASH_BYTES": 800,
     "store.files.MAX_TRANSFER_BLOCK_COUNT": 2,
+    "store.small_segments.MAX_BATCHED_SEGMENT_BYTES": 900,
     "store.small_segments.MAX_SMALL_SEGMENT_BYTES": 900,
     "hub.replication.repair.MIN_DEFERRABLE_BYTES": 901,
 }

@@ -9,7 +9,7 @@ import pytest
 from replayhub.errors import UnavailableError
 from replayhub.hub.replicas.index import ReplicaState
 from replayhub.hub.replicas.scrub import Scrubber
-from replayhub.store.small_segments import write_intact
+from replayhub.store.small_segments import SYNC_GROUP_LENGTH, write_intact
 from replayhub.store.volume import DiskError
 from replayhub.transport.messages.admin import ScrubReplicas
 from tests.harness import create_segment
@@ -202,14 +202,14 @@ def test_outbox_file_that_is_intact_only_in_memory_is_saved(unwritten_inodes):
 def test_batch_that_fails_midway_syncs_the_names_that_it_created(monkeypatch):
     disk = Disk()
     volume = SimulatedVolume(disk, disk.durable, random.Random(0))
-    segments = [create_segment(), create_segment()]
+    segments = [create_segment() for _ in range(SYNC_GROUP_LENGTH + 1)]
     sync_inode = volume.sync_inode
     monkeypatch.setattr(
         volume, "sync_inode", lambda inode: (raise_disk_error if disk.durable.names else sync_inode)(inode)
     )
     with pytest.raises(DiskError):
         write_intact(volume, {segment.id: b"".join(segment.buffers) for segment in segments})
-    assert list(disk.durable.synced_names) == [segments[0].id]
+    assert list(disk.durable.synced_names) == [segment.id for segment in segments[:-1]]
 
 
 async def scrub_slow_disk(sizes, thread_wait_seconds=0.0, damaged_indexes=()):

@@ -357,14 +357,14 @@ def test_checkpoint_omits_segments_that_were_handed_but_not_yielded():
 def test_segment_whose_download_fails_is_handed_later():
     async def run_scenario(world):
         for hub in world.hubs:
-            hub.node.open_segment = raise_unavailable
+            hub.node.check_read_access = raise_unavailable
         agent, segment_ids = world.agents[1], await world.save_segments(3)
         for _ in range(3):
             with contextlib.suppress(UnavailableError):
                 await agent.pull_segments()
         assert not agent.learned_ids
         for hub in world.hubs:
-            del hub.node.open_segment
+            del hub.node.check_read_access
         await world.check_learning_is_complete(agent)
         assert agent.learned_ids == set(segment_ids)
 

@@ -252,6 +252,7 @@ async def test_pings_overlap_unless_a_slow_transfer_is_progressing(fault, expect
 @run_simulated
 async def test_slow_pull_waits_only_for_the_uploads_of_its_round(size, upload_start_time, expected):
     node = Mock(throughput=ThroughputMonitor(), fetcher=AsyncMock())
+    node.cache.get_usable_bytes.return_value = 10**9
     prefetcher = Prefetcher(node, None, Mock(), None, SimpleNamespace(changed=Signal(), entries={}), None)
     prefetcher.request_downloads("agent", [Job(0, SimpleNamespace(id=SEGMENT.id, size=size, stored_size=size))])
     await prefetcher.serve_demand(lambda max_start_time: upload_start_time < max_start_time)

@@ -9,6 +9,7 @@ import pytest
 from replayhub.concurrency import run_in_thread
 from replayhub.errors import StorageFullError
 from replayhub.store.cache import SegmentCache
+from replayhub.store.deferred_file import MAX_DEFERRED_FILE_BYTES
 from replayhub.store.disk import DiskVolume
 from replayhub.store.files import SegmentFiles
 from tests.store.test_read_errors import store_segment
@@ -35,7 +36,7 @@ def test_creation_that_fails_despite_free_bytes_is_a_fault(tmp_path):
         files = SegmentFiles(DiskVolume(tmp_path, is_durable=False), run_in_thread)
         files.volume.create_temporary_file = Mock(side_effect=StorageFullError("The disk is full."))
         with pytest.raises(StorageFullError):
-            await files.create_incoming("0" * 64, 1000).__aenter__()
+            await files.create_incoming("0" * 64, MAX_DEFERRED_FILE_BYTES + 1).__aenter__()
         assert files.list_faults("cache") == ["It cannot create files in cache. The disk is full."]
 
     asyncio.run(run_scenario())

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -47,6 +47,7 @@ from replayhub.hub.sites.credential_requests import CredentialRequests
 from replayhub.hub.sites.report_replication import ReportReplicator
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.hub.task_monitor import TaskMonitor
+from replayhub.hub.transfer.batch_reads import BatchReader
 from replayhub.hub.transfer.cache_fill import CacheFiller
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
@@ -60,7 +61,7 @@ from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.cache import SegmentCache
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.messages import access, admin, quorum, recovery, replication, safety, status, sync
+from replayhub.transport.messages import access, admin, batch, quorum, recovery, replication, safety, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.messages.retention import AcceptCapPrune, ConfirmCurrentCaps, PrepareCapPrune
 from replayhub.transport.send_scheduler import SendScheduler, refuse_when_late
@@ -149,7 +150,17 @@ class Hub(Node):
         credentials = self.access = CredentialRequests(self, self.author)
         catalog = CatalogRequests(self, self.author, self.sync, self.check_may_list)
         recalls = RecallRequests(self, self.author, self.replicas.index, self.reports)
+        batches = BatchReader(
+            self,
+            self.catalog,
+            self.durable_files,
+            self.cache,
+            self.fetcher,
+            self.scheduler,
+            self.environment.run_blocking,
+        )
         return {
+            batch.ReadSegmentBatch: Route(HUBS + SITES, batches.handle_read, needs_readiness=False),
             sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
             sync.Sync: Route(HUBS + SITES, self.sync.handle_sync, needs_readiness=False),
             sync.GetRecords: Route(HUBS + SITES, catalog.handle_get_records),
@@ -337,21 +348,9 @@ class Hub(Node):
     async def open_segment(
         self, principal: Principal, segment_id: str, request: ReadRequest = DECODED_READ
     ) -> AsyncIterator[SegmentSource]:
-        principal.require_role(*HUBS, *SITES, *OPERATORS)
+        await self.check_read_access(principal)
+        self.check_unstored_records(principal, segment_id)
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
-        # A site checks prunes in its own catalog, and this hub may hold the only replica that the site can reach.
-        is_site_read_on_full_disk = principal.role == "site" and self._catalog_stall == FULL_CATALOG_REASON
-        if not is_peer and (not is_site_read_on_full_disk or self.readiness.get_not_ready_reason()):
-            self.check_ready()
-        if principal.role == "operator":  # A site asks only for what its own catalog lists.
-            self.check_may_list()
-        await self.sync.check_peer_access(principal)
-        peer_heads = (link.heads for link in self.links if link.heads)
-        if not is_peer and self.catalog.merge_monitor.may_forbid_read(principal.name, segment_id, peer_heads):
-            raise UnavailableError(
-                f"{self.name} could not store a prune or a change of access that may forbid this read, "
-                "because the disk of its catalog is full. Use another hub."
-            )
         await self.replicas.detect_missing_file(segment_id)
         pool = self.download_pool if request.range_time is None else self.range_pool
         if is_peer:  # It has at most one other source, and sites wait for it, so its ranges are not refused.
@@ -371,6 +370,32 @@ class Hub(Node):
                     await self.cache_filler.start_fill(principal.name, segment_id)
             async with opening as source:
                 yield self.scheduler.schedule_response(principal, request, source)
+
+    async def check_read_access(self, principal: Principal) -> None:
+        principal.require_role(*HUBS, *SITES, *OPERATORS)
+        is_peer = principal.role == "hub"
+        # A site checks prunes in its own catalog, and this hub may hold the only replica that the site can reach.
+        is_site_read_on_full_disk = principal.role == "site" and self._catalog_stall == FULL_CATALOG_REASON
+        if not is_peer and (not is_site_read_on_full_disk or self.readiness.get_not_ready_reason()):
+            self.check_ready()
+        if principal.role == "operator":  # A site asks only for what its own catalog lists.
+            self.check_may_list()
+        await self.sync.check_peer_access(principal)
+
+    def check_unstored_records(self, principal: Principal, segment_id: str) -> None:
+        is_peer = principal.role == "hub"
+        peer_heads = (link.heads for link in self.links if link.heads)
+        if not is_peer and self.catalog.merge_monitor.may_forbid_read(principal.name, segment_id, peer_heads):
+            raise UnavailableError(
+                f"{self.name} could not store a prune or a change of access that may forbid this read, "
+                "because the disk of its catalog is full. Use another hub."
+            )
+
+    def find_held_ids(self, segment_ids: Iterable[str]) -> set[str]:
+        return {row.id for row in self.replicas.index.get_replicas(segment_ids) if row.state == ReplicaState.HELD}
+
+    def admit_read(self, principal: Principal) -> contextlib.AbstractAsyncContextManager[None]:
+        return (self.peer_download_pool if principal.role == "hub" else self.download_pool).admit(principal.name)
 
     async def verify_durable_file(self, segment_id: str) -> None:
         await self.replicas.verify_replica(segment_id, should_decompress=True)

@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 
 from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.records import Add
 from replayhub.errors import AuthenticationError, NotFoundError, ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.range_downloader import DownloadDestination, RangeDownloader, SegmentDownload, TaskStarter
 from replayhub.store.cache import SegmentCache
 from replayhub.store.incoming import IncomingSegment
+from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
 from replayhub.transfer.events import Priority
 
 TYPICAL_SEGMENT_BYTES = 40_000_000
@@ -37,6 +39,10 @@ class SegmentFetcher:
             _, task = self._start_download(segment_id, priority, should_suspend)
             if error := await asyncio.shield(task):
                 raise error
+
+    def start_downloads(self, adds: Iterable[Add]) -> "dict[str, asyncio.Task[ReplayHubError | None]]":
+        """Like `fetch_segment` for uncached segments, but return the shared tasks by ID. Do not cancel them."""
+        return {add.id: self._start_download(add.id, Priority.PULL, lambda: False)[1] for add in adds}
 
     async def join_download(self, segment_id: str) -> IncomingSegment | None:
         """Like `fetch_segment`, but return the transfer as soon as there is one. None means that the cache is ready."""
@@ -88,7 +94,11 @@ class SegmentFetcher:
         add = None
         try:
             add = self._catalog.get_add(download.id)
-            if not await self._cache.verify_entry(download.id):
+            if await self._cache.verify_entry(download.id):
+                return None
+            if add and add.size <= MAX_BATCHED_SEGMENT_BYTES:
+                await self._downloader.run_batched_download(download, add.stored_size, self._cache.insert_small_files)
+            else:
                 await self._downloader.run_download(download, add.stored_size if add else TYPICAL_SEGMENT_BYTES)
         except NotFoundError:
             if add:

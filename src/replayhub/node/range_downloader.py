@@ -12,22 +12,22 @@ from typing import Any
 from replayhub.concurrency import KeyedLock, RateLimiter, Signal, cancel_tasks, get_time
 from replayhub.errors import (
     InvalidRequestError,
-    OverloadedError,
     RangeNotSatisfiableError,
     ReplayHubError,
     SegmentPrunedError,
     UnavailableError,
     UnreachableError,
 )
+from replayhub.node.batch_downloader import BatchDownloader, BatchStore
 from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.meters import DownloadMeter
 from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
-from replayhub.node.transfer_driver import TransferDriver
+from replayhub.node.transfer_driver import TransferDriver, classify_error
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
-from replayhub.transfer.events import Direction, Failure, Priority, Version
+from replayhub.transfer.events import Direction, Priority, Version
 from replayhub.transfer.flow_control import BLOCK_BYTES, MAX_ROUTE_BYTES
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.service import Download
@@ -101,6 +101,7 @@ class RangeDownloader:
         start_task: TaskStarter,
     ) -> None:
         self._driver = TransferDriver(node_name, self._execute_instruction)
+        self._batches = BatchDownloader(self._driver, start_task, self.record_downloaded_bytes)
         self.planner = self._driver.planner
         self.rate_limiter: RateLimiter | None = None
         self.downloaded_bytes = 0
@@ -128,7 +129,13 @@ class RangeDownloader:
     def raise_priority(self, download: SegmentDownload, priority: Priority) -> None:
         if priority < download.priority:
             download.priority = priority
-            self._driver.submit_events(events.SetPriority(download, priority))
+            submit = self._driver.submit_soon if download in self._batches else self._driver.submit_events
+            submit(events.SetPriority(download, priority))
+
+    async def run_batched_download(self, download: SegmentDownload, expected_size: int, store: BatchStore) -> None:
+        """Like `run_download` for a small segment, but the file goes to `store`."""
+        download.links = {link.name: link for link in self._list_sources(download.id)}
+        await self._batches.run_download(download, expected_size, self._list_standby_names(download.id), store)
 
     async def run_download(self, download: SegmentDownload, expected_size: int) -> None:
         """Return once the verified file is published."""
@@ -209,10 +216,10 @@ class RangeDownloader:
             return False
         return True
 
-    def _execute_instruction(self, instruction: events.Instruction) -> None:
-        match instruction:
+    def _execute_instruction(self, planned: events.Instruction) -> None:
+        match instruction := self._batches.execute_instruction(planned):
             case events.SendRequest():
-                for part in instruction.ranges:  # Hubs have no route for batches.
+                for part in instruction.ranges:  # Files that are too large for a batch, or not for the cache.
                     download = part.key
                     assert isinstance(download, SegmentDownload)
                     self._range_owners[part.id], download.buffers[part.id] = download, _RangeBuffer(part.start)
@@ -276,7 +283,7 @@ class RangeDownloader:
             wait_seconds += download.buffers[part.id].wait_seconds
             self._driver.submit_events(events.RangeCompleted(part.id, version, wait_seconds))
         else:
-            self._driver.submit_events(events.RangeFailed(part.id, _classify_error(download.errors[link.name])))
+            self._driver.submit_events(events.RangeFailed(part.id, classify_error(download.errors[link.name])))
         self._forget_range(part.id)
 
     @contextlib.asynccontextmanager
@@ -376,9 +383,3 @@ def _get_version(response: Download) -> Version:
 
 def _count_queued_bytes(download: SegmentDownload) -> int:
     return sum(len(step[1]) for step in download.steps if not isinstance(step, Exception))
-
-
-def _classify_error(error: ReplayHubError) -> Failure:
-    if isinstance(error, OverloadedError):
-        return Failure.BUSY
-    return Failure.INTERRUPTED if isinstance(error, UnreachableError) else Failure.PERMANENT

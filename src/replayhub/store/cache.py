@@ -10,13 +10,14 @@ import contextlib
 import itertools
 import logging
 from collections import Counter, OrderedDict
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from replayhub.concurrency import KeyedLock, Signal, get_time
 from replayhub.errors import ReplayHubError, UnavailableError
 from replayhub.store.files import SegmentFiles
 from replayhub.store.incoming import IncomingSegment
+from replayhub.store.small_segments import VerifiedFile, verify_stored
 from replayhub.store.volume import SHARDS, DiskError, FileStatus, Volume
 
 logger = logging.getLogger(__name__)
@@ -140,6 +141,32 @@ class SegmentCache:
                 raise
             self._insert_entry(incoming.id, verified_xxh3=incoming.get_xxh3())
 
+    async def insert_small_files(self, contents: Mapping[str, bytes]) -> dict[str, ReplayHubError]:
+        """Verify (R7) and insert stored files by ID, in one blocking call. Return the errors of the others."""
+        size = sum(map(self._get_cached_size, contents.values()))
+        await self.reclaim_space(size)
+        async with self._locks.hold(*contents):
+            try:
+                outcomes = await self.files.write_small_files(contents, size, self._verify_small_file)
+            except asyncio.CancelledError:  # The renames still complete.
+                for segment_id in contents:
+                    self._discard_file(segment_id)
+                raise
+            errors = {key: outcome for key, outcome in outcomes.items() if isinstance(outcome, ReplayHubError)}
+            for segment_id, outcome in outcomes.items():
+                if isinstance(outcome, str):
+                    try:
+                        self._insert_entry(segment_id, verified_xxh3=outcome)
+                    except ReplayHubError as error:
+                        errors[segment_id] = error
+        return errors
+
+    def _get_cached_size(self, stored_file: bytes) -> int:
+        return len(stored_file)
+
+    def _verify_small_file(self, segment_id: str, stored_file: bytes) -> VerifiedFile:
+        return verify_stored(segment_id, stored_file)
+
     async def move_in(self, segment_id: str, source: Volume) -> None:
         """Take over a file that `source` no longer needs."""
         async with self._locks.hold(segment_id):
@@ -171,7 +198,7 @@ class SegmentCache:
         excess_bytes = self._get_excess_bytes(size, extra_disk_bytes)
         if excess_bytes <= 0 and not size and not self.shares_disk and not self._get_inode_shortfall():
             return  # The caller needs nothing from the cache's disk, which may be stalled.
-        max_entry_count = len(self._entries) - self._get_inode_shortfall()
+        max_entry_count = min(MAX_ENTRY_COUNT, len(self._entries) - self._get_inode_shortfall())
         while (excess_bytes > 0 or len(self._entries) > max_entry_count) and (
             candidates := list(self._generate_eviction_candidates())
         ):

@@ -8,6 +8,7 @@ from replayhub.store.blocks import BLOCK_BYTES
 from replayhub.store.cache import SegmentCache
 from replayhub.store.decompression import decompress_chunks
 from replayhub.store.incoming import IncomingSegment
+from replayhub.store.small_segments import VerifiedFile, get_decoded_size, verify_decoded
 
 
 class DecodingCache(SegmentCache):
@@ -19,6 +20,12 @@ class DecodingCache(SegmentCache):
         self.files.check_space(required_bytes)
         async with self.files.create_incoming(segment_id, size, StoredFileVerifier) as incoming:
             yield incoming
+
+    def _get_cached_size(self, stored_file: bytes) -> int:
+        return get_decoded_size(stored_file)
+
+    def _verify_small_file(self, segment_id: str, stored_file: bytes) -> VerifiedFile:
+        return verify_decoded(segment_id, stored_file)
 
     async def insert(self, incoming: IncomingSegment) -> None:
         """Raise InvalidSegmentError unless the decoded bytes have the ID (R7)."""

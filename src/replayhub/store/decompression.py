@@ -12,7 +12,7 @@ from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES
 from replayhub.store.volume import Chunk
-from replayhub.store.zstd_contexts import DECOMPRESSORS
+from replayhub.store.zstd_contexts import DECOMPRESSORS, WINDOW_LOG
 
 
 class _ChunkSource:
@@ -49,6 +49,15 @@ async def decompress_chunks(
             if not decoded:
                 return
             yield decoded
+
+
+def decompress_bytes(stored_file: bytes, max_bytes: int) -> bytes:
+    """Block to decode a small compressed file, up to one byte beyond `max_bytes`. The caller verifies the result."""
+    decompressor = zstandard.ZstdDecompressor(max_window_size=1 << WINDOW_LOG)  # The pool is not safe in threads.
+    try:
+        return decompressor.stream_reader(stored_file, read_across_frames=True).read(max_bytes + 1)
+    except zstandard.ZstdError as error:
+        raise InvalidSegmentError(f"The compressed file cannot be decoded: {error}.") from error
 
 
 async def _read_nonempty_chunk(chunks: AsyncIterator[Chunk]) -> Chunk:

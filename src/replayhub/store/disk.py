@@ -7,7 +7,6 @@ import logging
 import mmap
 import os
 import shutil
-import tempfile
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Self
@@ -110,11 +109,12 @@ class DiskTemporaryFile(DiskFile):
     _direct_file: io.FileIO | None = None
 
     def __init__(self, volume: "DiskVolume") -> None:
-        descriptor, path = tempfile.mkstemp(dir=volume.root / "tmp")
+        path = f"{volume.root}/tmp/{os.urandom(12).hex()}"  # For a small file, pathlib would cost more than the I/O.
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o600)
         super().__init__(io.FileIO(descriptor, "r+"))
         os.fchmod(descriptor, 0o640)  # Agents in the site's group map the file.
         self._volume = volume
-        self._temporary_path: Path | None = Path(path)
+        self._temporary_path: str | None = path
         self._latest_path = path
         self._descriptor_path = f"/proc/self/fd/{descriptor}"  # Unlike `path`, it is valid during and after `publish`.
         try:
@@ -145,14 +145,14 @@ class DiskTemporaryFile(DiskFile):
     @translate_os_errors()
     def publish(self, segment_id: str) -> None:
         if self._temporary_path:
-            self._temporary_path.replace(path := self._volume.prepare_path(segment_id))
+            os.replace(self._temporary_path, path := self._volume.prepare_path(segment_id))  # noqa: PTH105
             self._temporary_path, self._latest_path = None, path
 
     def close(self) -> None:
         if self._temporary_path:
             # R5: these bytes were never published, so no acknowledgement counted them.
             with contextlib.suppress(OSError):  # The next start deletes what remains.
-                self._temporary_path.unlink()
+                Path(self._temporary_path).unlink()
         if self._direct_file:
             self._direct_file.close()
         super().close()
@@ -192,7 +192,7 @@ class DiskVolume:
 
     def prepare_path(self, segment_id: str) -> str:
         shard = segment_id[:2]
-        if shard not in self._shards or not (self.root / shard).is_dir():
+        if shard not in self._shards or not os.path.isdir(f"{self.root}/{shard}"):  # noqa: PTH112 - runs for each file.
             self._shards.discard(shard)
             (self.root / shard).mkdir(mode=0o710, exist_ok=True)
             if self.is_durable:
@@ -254,7 +254,7 @@ class DiskVolume:
     @translate_os_errors()
     def sync_names(self, segment_ids: Iterable[str]) -> None:
         for segment_id in {segment_id[:2]: segment_id for segment_id in segment_ids}.values():
-            sync_path(Path(self.prepare_path(segment_id)).parent)
+            sync_path(self.prepare_path(segment_id).rpartition("/")[0])
 
     @translate_os_errors()
     def read_metadata(self, directory: str) -> dict[str, bytes]:

@@ -5,17 +5,25 @@ import contextlib
 import functools
 import math
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Collection, Container, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Collection, Container, Iterable, Iterator, Mapping
 
 from replayhub.concurrency import BlockingRunner, TimedRunner, get_time
-from replayhub.errors import InvalidRequestError, ReplayHubError, StorageFullError, UnavailableError
+from replayhub.errors import (
+    InvalidRequestError,
+    InvalidSegmentError,
+    ReplayHubError,
+    StorageFullError,
+    UnavailableError,
+)
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.stored_file import MAX_PREAMBLE_BYTES, decode_stored_header
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT
 from replayhub.store.chunks import ChunkReader, create_chunk_reader, read_chunk
 from replayhub.store.decompression import verify_decompressed
+from replayhub.store.deferred_file import MAX_DEFERRED_FILE_BYTES, DeferredFile
 from replayhub.store.incoming import IncomingSegment
+from replayhub.store.small_segments import VerifiedFile
 from replayhub.store.volume import DiskError, FileStatus, ReadableFile, TemporaryFile, Volume
 
 MAX_TRANSFER_BLOCK_COUNT = 8
@@ -93,6 +101,17 @@ class SegmentFiles:
                 await self.run_blocking(created[0].close)
 
     @contextlib.asynccontextmanager
+    async def _create_deferred_file(self, size: int) -> AsyncIterator[TemporaryFile]:
+        deferred = DeferredFile(self.volume, size)
+        try:
+            yield deferred
+        finally:
+            if deferred.creation_error:
+                self._creation_failure = get_time(), deferred.creation_error
+            if deferred.file:
+                await self.run_blocking(deferred.close)
+
+    @contextlib.asynccontextmanager
     async def create_incoming(
         self, segment_id: str, size: int, verifier_type: type[SegmentVerifier] | None = None
     ) -> AsyncIterator[IncomingSegment]:
@@ -101,7 +120,9 @@ class SegmentFiles:
         self.check_space(size)
         with contextlib.ExitStack() as reservation:
             reservation.enter_context(self._reserve_transfer(segment_id, size))
-            async with self.create_temporary_file() as file:
+            # After a failure, a transfer is refused before its bytes are received, and forwarded.
+            is_deferred = size <= MAX_DEFERRED_FILE_BYTES and not self._creation_failure
+            async with self._create_deferred_file(size) if is_deferred else self.create_temporary_file() as file:
                 incoming = IncomingSegment(verifier, self.volume, file, self.incoming_runner, self._get_block_allowance)
                 with reservation, contextlib.closing(incoming):  # Released first: a published file is counted already.
                     yield incoming
@@ -115,6 +136,36 @@ class SegmentFiles:
         finally:
             self.incoming_bytes -= size
             self.incoming_ids.remove(segment_id)
+
+    async def write_small_files(
+        self, contents: Mapping[str, bytes], size: int, verify: Callable[[str, bytes], VerifiedFile]
+    ) -> dict[str, str | ReplayHubError]:
+        """Write what `verify` returns, `size` bytes in all, without a sync. Return each file's XXH3 hash or error."""
+
+        def write_file(segment_id: str) -> str | ReplayHubError:
+            try:
+                verified = verify(segment_id, contents[segment_id])
+            except InvalidRequestError as error:
+                return InvalidSegmentError(str(error))
+            file = None
+            try:
+                with contextlib.closing(file := self.volume.create_temporary_file()):
+                    file.write(0, verified.content)
+                    file.publish(segment_id)
+            except UnavailableError as error:
+                creation_errors.extend([] if file else [str(error)])
+                return error
+            return verified.xxh3
+
+        self.check_space(size)
+        creation_errors: list[str] = []
+        self.incoming_bytes += size
+        try:
+            outcomes = await self.incoming_runner(lambda: {key: write_file(key) for key in contents})
+        finally:
+            self.incoming_bytes -= size
+        self._creation_failure = (get_time(), creation_errors[-1]) if creation_errors else None
+        return outcomes
 
     async def verify_decompressed(
         self, segment_id: str, header: SegmentHeader, read_chunks: ChunkReader, stored_size: int

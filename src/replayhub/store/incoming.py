@@ -16,6 +16,7 @@ from replayhub.store.volume import Chunk, TemporaryFile, Volume
 
 MAX_BATCH_SECONDS = 0.05  # On a slow link, followers do not wait for a full block.
 MAX_AWAITED_BYTES = 4 * 1024 * 1024  # A longer range starts before all of it has arrived.
+MAX_INLINE_HASH_BYTES = 256 * 1024  # Hashing a smaller file takes less time than a thread switch.
 
 
 class IncomingSegment:
@@ -109,7 +110,10 @@ class IncomingSegment:
                 unfilled[: len(part)], unfilled = part, unfilled[len(part) :]
             self._verifier.update(view)
 
-        await self._run_blocking(copy_and_hash)
+        if self.size <= MAX_INLINE_HASH_BYTES:
+            copy_and_hash()
+        else:
+            await self._run_blocking(copy_and_hash)
         self._writer.commit_range(start, stop := start + len(view))
         self._release_bytes(stop)
 

@@ -402,7 +402,10 @@ class Planner:
 
     def _probe_routes(self, transfer: Transfer) -> None:
         """Measure a suspect peer again, and the alternatives to a slow one. A probe needs no room in the link."""
-        if not transfer.usable_hubs or transfer.is_small:
+        if not transfer.usable_hubs:
+            return
+        if transfer.is_small:
+            self._retry_suspect(transfer)
             return
         best = transfer.usable_hubs[0]
         is_slow = best.window_bytes < MAX_ROUTE_BYTES / 2 and self._may_divert(transfer)
@@ -422,6 +425,15 @@ class Planner:
                     run = select_first_run(last_blocks or blocks, max_bytes)
                     self._start_attempt(transfer, route, run, is_probe=True)
                     return
+
+    def _retry_suspect(self, transfer: Transfer) -> None:
+        """A probe of a small file would be cancelled by its other copy, so a preferred suspect gets the file itself."""
+        for route in () if transfer.is_upload else transfer.hubs[: transfer.hubs.index(transfer.usable_hubs[0])]:
+            is_due = route.is_suspect and self._now >= route.probe_time and not route.request_count
+            if is_due and transfer.can_serve(route, transfer.leader):
+                route.record_probe(self._now)
+                self._start_attempt(transfer, route, transfer.unassigned)
+                return
 
     def _commit_upload(self, transfer: Transfer) -> None:
         committing = [attempt.route for attempt in transfer.attempts.values() if attempt.is_commit]

@@ -125,6 +125,11 @@ class SendScheduler:
 
         return source._replace(read_chunks=read_chunks, locate_range=locate_range, prepare_range=prepare_range)
 
+    async def wait_for_message_turn(self, principal: Principal, request: ReadRequest, byte_count: int) -> None:
+        """For a response that is already in memory."""
+        response = _Response(principal.name, _get_weight(principal, request), request.start_delivery_count())
+        await self._wait_for_turn(response, byte_count)
+
     @contextlib.contextmanager
     def prioritize_upload(self) -> Iterator[None]:
         """Uploads take no turns. While there is one, the controller keeps a shorter queue."""

@@ -1,13 +1,14 @@
 """Decides which segments the site downloads, and in which order: those that a pull waits for, then new ones."""
 
 import asyncio
+import itertools
 import logging
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add
-from replayhub.concurrency import Signal, get_time
+from replayhub.concurrency import Signal, gather_all, get_time
 from replayhub.errors import ReplayHubError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.progress import SLOW_TRANSFER_SECONDS
@@ -17,12 +18,15 @@ from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.prefetch_queue import Job, PrefetchQueue
 from replayhub.site.outbox.queue import Outbox
 from replayhub.transfer.events import Priority
+from replayhub.transport.messages.batch import MAX_SEGMENT_BATCH_LENGTH
 
 logger = logging.getLogger(__name__)
 
 DEMAND_CONCURRENCY = 4
 RETRY_CONCURRENCY = DEMAND_CONCURRENCY - 1  # Retries that wait for a timeout leave a worker for the other segments.
 PREFETCH_CONCURRENCY = 3  # More would delay the oldest segment, which a round needs first.
+MAX_GROUP_BYTES = 4 * 1024 * 1024  # Of the small segments that one worker downloads together.
+GROUP_CACHE_FRACTION = 1 / 32  # The checks for space do not count the other downloads in progress.
 SCAN_BATCH_SIZE = 1024
 RESUME_COUNT_PER_STREAM = 256
 PREFETCH_ATTEMPT_COUNT = 4
@@ -54,15 +58,16 @@ class Prefetcher:
         self._outbox = outbox
         self._tasks = tasks
         self._demands: dict[str, list[Job]] = {}  # By agent, in round-robin order.
-        self._active_demands: dict[str, Job] = {}
-        self._retry_times: dict[str, float] = {}
+        self._active_demand_ids: set[str] = set()
+        self._retry_worker_count = 0
+        self._retry_times: dict[str, float] = {}  # Earliest first.
         self._scanned: BitMap64 | None = None
         self._queued = Signal()
         node.cache.find_readers = needs.find_needing_agents
 
     def request_downloads(self, agent_name: str, jobs: list[Job]) -> None:
         """Replace the downloads that the pull of an agent is waiting for."""
-        if jobs := [job for job in jobs if job.add.id not in self._active_demands]:
+        if jobs := [job for job in jobs if job.add.id not in self._active_demand_ids]:
             self._demands[agent_name] = jobs
             self._queued.notify()
         else:
@@ -97,21 +102,40 @@ class Prefetcher:
         """Download for a pull. A slow download waits for the uploads of its round; later ones cannot starve it."""
         while (agent_name := self._find_next_agent()) is None:
             await self._queued.wait()
-        job, *other_jobs = self._demands.pop(agent_name)
-        self.request_downloads(agent_name, other_jobs)
-        if (segment_id := job.add.id) in self._active_demands:
-            return
-        self._active_demands[segment_id] = job
-        is_slow = self._node.throughput.estimate_seconds(job.add.stored_size) > SLOW_TRANSFER_SECONDS
+        demanded = self._demands.pop(agent_name)
+        is_retry = demanded[0].attempt_count > 0
+        jobs = self._take_group(itertools.takewhile(lambda job: (job.attempt_count > 0) == is_retry, demanded))
+        self.request_downloads(agent_name, demanded[len(jobs) :])
+        jobs = [job for job in jobs if job.add.id not in self._active_demand_ids]
+        self._active_demand_ids.update(job.add.id for job in jobs)
         max_start_time = get_time() + SLOW_TRANSFER_SECONDS
+
+        async def download_demanded(job: Job) -> None:
+            is_slow = self._node.throughput.estimate_seconds(job.add.stored_size) > SLOW_TRANSFER_SECONDS
+            try:
+                await self._download(job, Priority.PULL, lambda: is_slow and has_slow_upload(max_start_time))
+            finally:
+                self._active_demand_ids.discard(job.add.id)
+
+        self._retry_worker_count += is_retry
         try:
-            await self._download(job, Priority.PULL, lambda: is_slow and has_slow_upload(max_start_time))
+            await gather_all(*map(download_demanded, jobs))
         finally:
-            del self._active_demands[segment_id]
+            self._retry_worker_count -= is_retry
             self._queued.notify()
 
+    def _take_group(self, jobs: Iterable[Job]) -> list[Job]:
+        """Return the first of `jobs`, and more while they are small. Downloads that start together share requests."""
+        group, free_bytes = [], min(MAX_GROUP_BYTES, GROUP_CACHE_FRACTION * self._node.cache.get_usable_bytes())
+        for job in jobs:
+            group.append(job)
+            free_bytes -= job.add.size
+            if not job.is_small or free_bytes <= 0 or len(group) == MAX_SEGMENT_BATCH_LENGTH:
+                break
+        return group
+
     def _find_next_agent(self) -> str | None:
-        may_retry = sum(job.attempt_count > 0 for job in self._active_demands.values()) < RETRY_CONCURRENCY
+        may_retry = self._retry_worker_count < RETRY_CONCURRENCY
         return next((name for name, jobs in self._demands.items() if may_retry or not jobs[0].attempt_count), None)
 
     async def prefetch_next(self, has_slow_upload: Callable[[float], bool]) -> None:
@@ -119,14 +143,18 @@ class Prefetcher:
         if not self._mirror.rank_hubs():
             await asyncio.sleep(RETRY_SECONDS)
             return
-        job = self.queue.pop(self._needs.get_prefetch_order())
-        if not self._is_worth_prefetching(job.add):
-            return  # A pull downloads it if it is needed after all. Waiting would block the other jobs.
-        with self.queue.track_running([job]):
-            is_finished = await self._download(job, Priority.PREFETCH, lambda: has_slow_upload(math.inf))
-        if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
-            await asyncio.sleep(RETRY_SECONDS)
-            self.queue.push(job._replace(attempt_count=job.attempt_count + 1))
+
+        async def prefetch_job(job: Job) -> None:
+            with self.queue.track_running([job]):
+                is_finished = await self._download(job, Priority.PREFETCH, lambda: has_slow_upload(math.inf))
+            if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
+                await asyncio.sleep(RETRY_SECONDS)
+                self.queue.push(job._replace(attempt_count=job.attempt_count + 1))
+                self._queued.notify()
+
+        jobs = self._take_group(self.queue.drain(self._needs.get_prefetch_order()))
+        # A pull downloads the others if they are needed after all. Waiting would block the later jobs.
+        await gather_all(*(prefetch_job(job) for job in jobs if self._is_worth_prefetching(job.add)))
 
     async def _download(self, job: Job, priority: Priority, should_suspend: Callable[[], bool]) -> bool:
         """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
@@ -137,7 +165,9 @@ class Prefetcher:
         except ReplayHubError as error:
             logger.debug("Cannot download segment %s: %s", segment_id, error)
             now = get_time()
-            self._retry_times = {key: time for key, time in self._retry_times.items() if time > now}
+            self._retry_times.pop(segment_id, None)
+            while self._retry_times and next(iter(self._retry_times.values())) <= now:
+                del self._retry_times[next(iter(self._retry_times))]
             self._retry_times[segment_id] = now + RETRY_SECONDS
             self.fetched_positions.discard(job.position)
             self.failed_positions.add(job.position)
@@ -154,6 +184,8 @@ class Prefetcher:
     def _is_worth_prefetching(self, add: Add) -> bool:
         if self.is_lost(add.id):
             return False
+        if not self._needs.is_prefetch_wasted(add.id) and self._node.cache.has_space_for(add.size, set()):
+            return True  # Whoever needs it, which is a query.
         agent_names = self._needs.find_needing_agents(add.id)
         if not agent_names and self._needs.is_prefetch_wasted(add.id):
             return False

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from replayhub.catalog.records import Add
 from replayhub.concurrency import get_time
 from replayhub.site.delivery.fair_queue import FairQueue
+from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
 from replayhub.transport.messages.agent import PullOrder
 
 MAX_GROUP_LENGTH = 1024
@@ -18,6 +19,10 @@ class Job(NamedTuple):
     add: Add
     attempt_count: int = 0
     queued_time: float = 0.0
+
+    @property
+    def is_small(self) -> bool:
+        return self.add.size <= MAX_BATCHED_SEGMENT_BYTES
 
 
 class PrefetchQueue:
@@ -50,6 +55,10 @@ class PrefetchQueue:
     def push(self, job: Job) -> None:
         queue = self._requested if self._is_requested(job.add) else self._others
         queue.push(job.add.task, job.add.site, job._replace(queued_time=get_time()))
+
+    def drain(self, order: PullOrder) -> Iterator[Job]:
+        while self:
+            yield self.pop(order)
 
     def pop(self, order: PullOrder) -> Job:
         """A round needs every older segment, so the oldest goes first. A site that cannot keep up alternates groups."""

@@ -20,10 +20,11 @@ from replayhub.site.delivery.lost_positions import LostPositions
 from replayhub.site.delivery.prefetch import Prefetcher
 from replayhub.site.delivery.prefetch_queue import Job
 from replayhub.store.cache import SegmentCache
+from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
 from replayhub.transport.messages.agent import PullOrder
 
 WINDOW_SIZE = 1024
-MAX_LOOKAHEAD_COUNT = 32
+MAX_LOOKAHEAD_COUNT = 32  # Of the segments that are too large for a batch.
 LOOKAHEAD_CACHE_FRACTION = 0.125
 EXACT_PENDING_COUNT = 10_000
 
@@ -231,7 +232,7 @@ class PullScan:
             job_bytes += candidate.add.size
             if self._batch_bytes > max(0, usable_bytes - job_bytes) and len(jobs) >= self._overtaken_count:
                 break  # The download would evict a part of the batch.
-            jobs.append(Job(candidate.positions[0], candidate.add, attempt_count=int(candidate.is_retry)))
+            jobs.append(Job(next(iter(candidate.adds)), candidate.add, attempt_count=int(candidate.is_retry)))
             if job_bytes >= usable_bytes * LOOKAHEAD_CACHE_FRACTION:
                 break
         self._prefetcher.request_downloads(self._agent_name, jobs)
@@ -242,7 +243,11 @@ class PullScan:
             group = (item for item in self._window.values() if item.is_retry == is_retry)
             upcoming = itertools.islice(group, limit if self._is_newest_first else None)
             uncached = (item for item in upcoming if not self._cache.is_ready(item.add.id))
-            yield from itertools.islice(uncached, min(limit, MAX_LOOKAHEAD_COUNT))
+            large_count = 0
+            for item in itertools.islice(uncached, limit):
+                yield item
+                if (large_count := large_count + (item.add.size > MAX_BATCHED_SEGMENT_BYTES)) == MAX_LOOKAHEAD_COUNT:
+                    break
 
     def retry_deferred(self) -> None:
         """Start the next pass over the failed segments, unless the present one has some left."""
