@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from replayhub.errors import LimitExceededError, OutboxFullError
-from replayhub.site.outbox.queue import OutboxEntry
+from replayhub.site.outbox.entry import OutboxEntry
 from replayhub.transport.messages.agent import OpenAgent, RejectSegment
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.safety import DiscardOutbox, RemoveAgent

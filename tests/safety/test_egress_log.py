@@ -1,12 +1,18 @@
 """A site's record of uploads is durable before their first byte, and outlives prunes and the site's data."""
 
+import asyncio
 import json
 import os
 import time
 
+from replayhub.site.outbox.egress_log import EgressLog
 from replayhub.store import line_file
 from replayhub.store.line_file import LineFile
+from replayhub.store.volume import DiskError
+from replayhub.transport.messages.base import Upload
 from tests.harness import create_arrays, publish_saved, run_cli, wait_until
+from tests.harness.coroutines import run_async
+from tests.harness.stored_files import iterate_chunks, serialize_arrays
 from tests.safety.test_schemas import count_uploads
 
 
@@ -70,3 +76,26 @@ def test_line_and_name_are_synced_and_pages_continue(tmp_path, monkeypatch):
     directory_inode, file_inode = tmp_path.stat().st_ino, path.stat().st_ino
     assert syncs == [(directory_inode, b"one\n"), (file_inode, b"one\n"), (file_inode, b"one\ntwo\n")]
     assert [log.read_lines(offset) for offset in (0, 4, 8)] == [[b"one\n"], [b"two\n"], []]
+
+
+@run_async
+async def test_concurrent_records_share_a_sync_and_none_returns_before_it(tmp_path):
+    log_file, outcomes = LineFile(tmp_path / "egress.jsonl"), [DiskError("The first write fails."), None, None]
+
+    async def run_blocking(function):
+        await asyncio.sleep(0)
+        if error := outcomes.pop(0):
+            raise error
+        return function()
+
+    async def record_segment():
+        segment_id, data = serialize_arrays(create_arrays())
+        await log.record_upload(Upload(segment_id, len(data)), lambda *_range: iterate_chunks(data), "hub-1")
+        assert segment_id.encode() in b"".join(log_file.read_lines(0))
+        return segment_id
+
+    log = EgressLog(log_file, run_blocking, time.time)
+    error, *segment_ids = await asyncio.gather(*(record_segment() for _ in range(10)), return_exceptions=True)
+    assert isinstance(error, DiskError)
+    assert [json.loads(line)["id"] for line in log_file.read_lines(0)] == segment_ids
+    assert len(outcomes) == 1

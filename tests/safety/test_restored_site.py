@@ -8,7 +8,7 @@ import pytest
 
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import AuthenticationError, ConfigurationError, UnavailableError
-from replayhub.site.outbox.queue import OutboxEntry
+from replayhub.site.outbox.entry import OutboxEntry
 from replayhub.transport.messages.replication import GetSiteReport
 from replayhub.transport.messages.safety import DiscardOutbox, SetSchema
 from tests.harness import create_arrays, create_segment, publish_saved, run_cli, upload_segment, wait_until

@@ -46,7 +46,7 @@ from replayhub.monitoring.metrics import NodeMetrics
 from replayhub.monitoring.usage_service import serve_usage
 from replayhub.names import parse_address
 from replayhub.node.environment import Environment
-from replayhub.site.outbox.queue import read_unsaved_sizes
+from replayhub.site.outbox.rows import read_unsaved_sizes
 from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory

@@ -40,6 +40,7 @@ from replayhub.site.outbox import discards, monitor
 from replayhub.site.outbox.export_policy import ExportPolicy
 from replayhub.site.outbox.listing import OutboxListing
 from replayhub.site.outbox.queue import Outbox
+from replayhub.site.outbox.receipt_requests import ReceiptRequests
 from replayhub.site.outbox.unchecked_publications import UncheckedPublications
 from replayhub.site.outbox.upload_policy import Egress
 from replayhub.site.outbox.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
@@ -85,6 +86,7 @@ class Site(Node):
         self.catalog.find_replacements = ImportedAdds(self.catalog).find_replacements
         self.lost_segments = LostSegments(self)
         self.outbox = Outbox(self, options.outbox_bytes)
+        self._receipt_requests = ReceiptRequests(self.name, self.outbox)
         self._leases = BatchLeases(environment, self.cache, lambda: self.is_ready)
         self.catalog.prune_listeners.append(self._leases.apply_prunes)
         self.agent_tokens = AgentTokens(self, options.agent_token_hash, self._leases.release_all)
@@ -151,13 +153,13 @@ class Site(Node):
             agent.Commit: self._create_offline_route(self.sessions.handle_commit),
             agent.RejectSegment: self._create_offline_route(self._handle_reject),
             agent.GetReceipts: self._create_offline_route(self._handle_get_receipts),
-            agent.Flush: Route(AGENTS, self.outbox.handle_flush),
+            agent.Flush: Route(AGENTS, self._receipt_requests.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
             safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
             safety.ListEgress: Route(AGENTS, self.egress.log.handle_list, needs_readiness=False),
             safety.ListOutbox: Route(AGENTS, self._outbox_listing.handle_list, needs_readiness=False),
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
-            safety.AcknowledgeLosses: Route(AGENTS, self.outbox.handle_acknowledge_losses),
+            safety.AcknowledgeLosses: Route(AGENTS, self._receipt_requests.handle_acknowledge_losses),
             safety.RemoveAgent: Route(AGENTS, self._handle_remove_agent),
             reader.FindExcluded: self._create_offline_route(reader_requests.handle_find_excluded),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
@@ -291,7 +293,7 @@ class Site(Node):
         publications = self.outbox.list_publications(request.ids)
         if set(request.ids) != {item.segment_id for item in publications if item.is_from_this_process}:
             self.check_ready()
-        return await self.outbox.handle_get_receipts(principal, request)
+        return await self._receipt_requests.handle_get_receipts(principal, request)
 
     async def _handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
         held_ids = await self.discarder.block_segments(request.hold_ids) if request.hold_ids else []

@@ -10,7 +10,7 @@ from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.pull_requests import create_delivery
 from replayhub.site.delivery.sampling import SegmentSampler
 from replayhub.site.outbox.queue import Outbox
-from replayhub.transport.messages.agent import Delivery, GetReceipts
+from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, FindExcluded, LocateSegment, SampleSegments
 from replayhub.transport.messages.status import SegmentEntry
 from replayhub.transport.service import Principal
@@ -57,9 +57,9 @@ class ReaderRequests:
         cursor = self._cursors.by_agent.get(agent_name) if agent_name else None
         return set(cursor.rejections) if cursor else set()
 
-    async def handle_locate(self, principal: Principal, request: LocateSegment) -> Delivery:
+    async def handle_locate(self, _principal: Principal, request: LocateSegment) -> Delivery:
         add = self._node.catalog.get_add(request.id)
-        entry = SegmentEntry.from_add(add) if add else await self._describe_unlisted(principal, request.id)
+        entry = SegmentEntry.from_add(add) if add else await self._describe_unlisted(request.id)
         if request.agent:
             self._cursors.check_not_removed(request.agent, request.session)
             self._needs.record_read(request.agent, request.id)
@@ -67,7 +67,7 @@ class ReaderRequests:
         delivery.downloaded_bytes = self._node.fetcher.get_progress().get(request.id, 0)
         return delivery
 
-    async def _describe_unlisted(self, principal: Principal, segment_id: str) -> SegmentEntry:
+    async def _describe_unlisted(self, segment_id: str) -> SegmentEntry:
         """Describe a segment of this site whose add has not arrived yet."""
         publication = self._outbox.find_first_publication(segment_id)
         if publication is None:
@@ -78,7 +78,8 @@ class ReaderRequests:
                 prefix = b"".join([chunk async for chunk in chunks])
         except NotFoundError:
             # The cache may evict a saved segment before its add arrives, and even before its receipt changes.
-            [status] = await self._outbox.handle_get_receipts(principal, GetReceipts([segment_id]))
+            self._outbox.check_loaded()
+            [status] = self._outbox.get_statuses([segment_id])
             if status in {"queued", "saved"}:
                 raise UnavailableError(f"{self._node.name} does not list segment {segment_id} yet.") from None
             raise

@@ -1,7 +1,9 @@
 """The hospital's record of every segment of which any byte may have left the site."""
 
+import asyncio
 import contextlib
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import msgspec
 
@@ -17,12 +19,20 @@ from replayhub.transport.service import Principal
 MAX_REMEMBERED_COUNT = 10_000
 
 
+@dataclass(eq=False)
+class _PendingLine:
+    line: bytes
+    is_durable: bool = False
+
+
 class EgressLog:
     def __init__(self, log: LineLog | None, run_blocking: BlockingRunner, get_wall_time: Callable[[], float]) -> None:
         self._log = log
         self._run_blocking = run_blocking
         self._get_wall_time = get_wall_time
         self._recorded_keys: dict[tuple[str, str, str], None] = {}  # Retries add no record. Oldest first.
+        self._unwritten: list[_PendingLine] = []
+        self._write_lock = asyncio.Lock()
 
     async def record_upload(self, upload: Upload, read_chunks: ChunkReader, hub_name: str) -> None:
         """Return once the record is durable. After an error, the caller must send nothing."""
@@ -40,10 +50,25 @@ class EgressLog:
             row_count=header.row_count,
             columns={column.name: str(ColumnSchema.from_column(column)) for column in header.columns},
         )
-        await self._run_blocking(lambda: log.append_line(msgspec.json.encode(record)))
+        await self._append_line(log, msgspec.json.encode(record))
         self._recorded_keys[key] = None
         if len(self._recorded_keys) > MAX_REMEMBERED_COUNT:
             del self._recorded_keys[next(iter(self._recorded_keys))]
+
+    async def _append_line(self, log: LineLog, line: bytes) -> None:
+        """The lines that arrive during one sync share the next one."""
+        self._unwritten.append(pending := _PendingLine(line))
+        try:
+            async with self._write_lock:
+                if not pending.is_durable:  # After a failed write, each of its callers tries again, and gets the error.
+                    group = list(self._unwritten)
+                    await self._run_blocking(lambda: log.append_line(b"\n".join(item.line for item in group)))
+                    for item in group:
+                        item.is_durable = True
+                    self._unwritten = [item for item in self._unwritten if not item.is_durable]
+        finally:
+            if not pending.is_durable:
+                self._unwritten.remove(pending)
 
     async def handle_list(self, _principal: Principal, request: ListEgress) -> EgressPage:
         return await self._run_blocking(lambda: self._read_page(int(request.page_token or 0)))

@@ -4,8 +4,9 @@ import heapq
 
 from replayhub.node.base import Node
 from replayhub.segment.header import SegmentHeader
+from replayhub.site.outbox.entry import OutboxEntry
 from replayhub.site.outbox.publication_records import UNRECORDED_AGENT
-from replayhub.site.outbox.queue import Outbox, OutboxEntry
+from replayhub.site.outbox.queue import Outbox
 from replayhub.site.outbox.upload_policy import BLOCKED_REASON, Egress
 from replayhub.site.outbox.uploader import Uploader
 from replayhub.transport.messages import safety

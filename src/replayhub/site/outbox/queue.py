@@ -4,15 +4,12 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
-from dataclasses import dataclass, field
 from functools import partial
 
-from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
+from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
 from replayhub.concurrency import KeyedLock, Signal, gather_all
 from replayhub.errors import (
-    InvalidRequestError,
     LimitExceededError,
-    NotFoundError,
     OutboxFullError,
     ReplayHubError,
     StorageFullError,
@@ -20,8 +17,10 @@ from replayhub.errors import (
 )
 from replayhub.node.base import Node
 from replayhub.segment.header import validate_size
+from replayhub.site.outbox import rows
+from replayhub.site.outbox.entry import OutboxEntry
+from replayhub.site.outbox.loading import merge_stored_state
 from replayhub.site.outbox.publication_records import (
-    ID_PREFIX_LENGTH,
     UNRECORDED_AGENT,
     Publication,
     PublicationRecords,
@@ -31,80 +30,16 @@ from replayhub.site.outbox.unpruned_discards import UnprunedDiscards
 from replayhub.site.reports.reporter import DISCARDS_KEY
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import QUARANTINE, SHARDS, Chunk, DiskError, FileStatus
-from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
+from replayhub.transport.messages.agent import PublicationStatus
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Upload, UploadResult
 from replayhub.transport.messages.replication import Discard
-from replayhub.transport.messages.safety import LOSS_REMEDY, AcknowledgeLosses
-from replayhub.transport.service import Principal
-from replayhub.units import format_count
 
 logger = logging.getLogger(__name__)
 
 MAX_ENTRY_COUNT = 100_000
 FULL_WAIT_SECONDS = 1.0
-MAX_NAMED_LOSS_COUNT = 20
 MAX_REPEAT_COUNT = 16  # Records of one segment by one agent. A backup with only an evicted one is blocked, not deleted.
 HAS_RECORDS_KEY = "has_publication_records"
-
-_SCHEMA = """
-CREATE TABLE IF NOT EXISTS publications (
-    id BLOB, agent TEXT, status TEXT NOT NULL, time REAL NOT NULL, PRIMARY KEY (id, agent)) WITHOUT ROWID;
-CREATE TABLE IF NOT EXISTS unsaved_segments (id BLOB PRIMARY KEY, size INTEGER NOT NULL) WITHOUT ROWID;
-"""
-_INSERT_UNSAVED = """
-INSERT INTO unsaved_segments VALUES (unhex(?1), ?2) ON CONFLICT DO UPDATE SET size = ?2 WHERE size != ?2
-"""
-_INSERT_PUBLICATION = """
-INSERT INTO publications VALUES (unhex(?1), ?2, 'queued', ?3)
-ON CONFLICT DO UPDATE SET time = ?3, status = iif(status = 'unknown', status, 'queued')
-"""
-# An add or outcome that precedes a repeat is no evidence of replicas now (R4). `complete_entry` resets this status.
-_INVALIDATE_OUTCOME = "UPDATE publications SET status = 'unknown' WHERE id = unhex(?)"
-_DELETE_UNSAVED = "DELETE FROM unsaved_segments WHERE id = unhex(?)"
-
-
-def read_unsaved_sizes(database: Database) -> dict[str, int]:
-    """Return the size of each unsaved segment by ID. A new database, or one of release 0.1.0, lacks the table."""
-    if not database.query("SELECT 1 FROM sqlite_schema WHERE name = 'unsaved_segments'"):
-        return {}
-    return dict(database.query("SELECT lower(hex(id)), size FROM unsaved_segments"))
-
-
-@dataclass
-class OutboxEntry:
-    upload: Upload
-    time: float
-    publications: list[Publication] = field(default_factory=list)
-    status: PublicationStatus = "queued"  # Another status means that its removal has begun.
-    last_error: str | None = None
-    failure_count: int = 0
-    is_unreadable: bool = False
-    is_repeat: bool = False  # The segment was saved before it was queued.
-    verified_status: FileStatus | None = None  # Of its file, when this process last hashed it.
-
-    def __post_init__(self) -> None:
-        self.set_publications(self.publications or [Publication(self.upload.id, self.upload.agent, self.time)])
-
-    def set_publications(self, publications: list[Publication]) -> None:
-        """Attribute the upload to the first known publisher after the latest discard."""
-        first = min(
-            publications, key=lambda item: (item.agent == UNRECORDED_AGENT, -len(item.earlier_nonces), item.time)
-        )
-        self.publications = publications
-        upload, self.time = self.upload, first.time
-        self.upload = Upload(upload.id, upload.size, first.reported_agent, is_incompressible=upload.is_incompressible)
-
-    @property
-    def agent_names(self) -> set[str]:
-        return {publication.reported_agent for publication in self.publications}
-
-    @property
-    def has_local_fault(self) -> bool:
-        """Whether a failed attempt is due to the site's disk, which could not read or remove the file."""
-        return self.is_unreadable or self.status != "queued"
-
-    def may_belong_to(self, agent_name: str) -> bool:
-        return any(publication.agent in {agent_name, UNRECORDED_AGENT} for publication in self.publications)
 
 
 class Outbox:
@@ -116,7 +51,7 @@ class Outbox:
     """
 
     def __init__(self, node: Node, capacity_bytes: int) -> None:
-        node.database.create_tables(_SCHEMA)
+        node.database.create_tables(rows.SCHEMA)
         self.entries: dict[str, OutboxEntry] = {}
         self.lost_entries: dict[str, OutboxEntry] = {}
         self.arrivals: dict[IncomingSegment, Upload] = {}  # Publications in progress, until the uploader takes them.
@@ -132,7 +67,7 @@ class Outbox:
         self.load_error: str | None = None  # While it is set, the outbox has no entry and refuses requests.
         self.records = PublicationRecords(self._files, node.database)
         self.unpruned_discards = UnprunedDiscards(node.database)
-        self._receipts = ReceiptLog(node.database)
+        self.receipts = ReceiptLog(node.database)
         self._incomplete_ids: list[str] = []  # Loaded entries that lack a record or a row.
         self._upgraded_times: dict[str, float] = {}  # The modification time for each file of an earlier release.
         self._pruned_ids: list[str] = []
@@ -158,36 +93,20 @@ class Outbox:
             self.load_error = None
 
     def _insert_loaded_entries(self, recorded: dict[str, list[Publication]], database_discards: set[Discard]) -> None:
-        volume = self._files.volume
-        sizes = read_unsaved_sizes(self._database)
         file_ids = {segment_id for shard in SHARDS for segment_id in self._list_shard(shard, self.listing_errors)}
-        is_upgrade = not self._database.get_value(HAS_RECORDS_KEY, bool)
-        entries = []
-        quarantined_ids = self._list_shard(QUARANTINE, self.listing_errors)
-        for segment_id in sorted({*sizes, *file_ids, *recorded, *quarantined_ids}):
-            rows = self._read_publication_rows(segment_id)
-            # An earlier release wrote no records. Its discards deleted both the file and the `unsaved_segments` row, so
-            # that row follows the database's discards. So does the file, if the directory was not restored.
-            if is_upgrade and (segment_id in sizes or not self._node.disk.is_recovering):
-                nonces, prefix = self.records.get_discard_nonces(segment_id), segment_id[:ID_PREFIX_LENGTH]
-                for row in rows:
-                    row.earlier_nonces = frozenset(key for key in nonces if Discard(prefix, key) in database_discards)
-                if rows and segment_id not in recorded and not self._node.disk.is_recovering:
-                    self._upgraded_times[segment_id] = rows[-1].get_modified_time(may_follow_discard=bool(nonces))
-            publications = recorded.get(segment_id, rows)
-            if segment_id in sizes and all(map(self.records.is_discarded, publications)):
-                # A database that is newer than the files may know of a later publication, which needs this file.
-                names = {item.file_name for item in publications}
-                publications += [row for row in rows[-1:] if row.file_name not in names]
-            status = volume.get_status(segment_id)
-            upload = Upload(segment_id, sizes.get(segment_id, status.size if status else 0), UNRECORDED_AGENT)
-            entry = OutboxEntry(upload, self._node.environment.get_wall_time(), publications)
-            entries.append(entry)
-            row_agents = {UNRECORDED_AGENT, *(row.agent for row in rows)}
-            if segment_id not in recorded or any(item.agent not in row_agents for item in entry.publications):
-                self._incomplete_ids.append(segment_id)
-        repeated_ids = self._receipts.list_unsaved_ids()
-        for entry in sorted(entries, key=lambda entry: entry.time):
+        loaded = merge_stored_state(
+            self._node.environment,
+            self.records,
+            recorded,
+            database_discards,
+            {*file_ids, *self._list_shard(QUARANTINE, self.listing_errors)},
+            is_upgrade=not self._database.get_value(HAS_RECORDS_KEY, bool),
+            is_recovering=self._node.disk.is_recovering,
+        )
+        self._incomplete_ids += loaded.incomplete_ids
+        self._upgraded_times |= loaded.upgraded_times
+        repeated_ids = self.receipts.list_unsaved_ids()
+        for entry in sorted(loaded.entries, key=lambda entry: entry.time):
             self._insert_entry(entry.upload, entry.publications, is_repeat=entry.upload.id in repeated_ids)
             if entry.upload.id not in file_ids and entry.upload.id[:2] not in self.listing_errors:
                 self._mark_lost(entry.upload.id)
@@ -208,20 +127,12 @@ class Outbox:
         known_ids, queued_ids = {*self.entries, *self.lost_entries, *self._files.incoming_ids}, []
         for segment_id in segment_ids:
             if segment_id not in known_ids and (status := self._files.volume.get_status(segment_id)):
-                upload, rows = (
-                    Upload(segment_id, status.size, UNRECORDED_AGENT),
-                    self._read_publication_rows(segment_id),
-                )
-                self._insert_entry(
-                    upload, OutboxEntry(upload, self._node.environment.get_wall_time(), rows).publications
-                )
+                upload, time = Upload(segment_id, status.size, UNRECORDED_AGENT), self._node.environment.get_wall_time()
+                entry = OutboxEntry(upload, time, rows.read_publications(self._database, segment_id))
+                self._insert_entry(upload, entry.publications)
                 self._incomplete_ids.append(segment_id)
                 queued_ids.append(segment_id)
         return queued_ids
-
-    def _read_publication_rows(self, segment_id: str) -> list[Publication]:
-        sql = "SELECT agent, time FROM publications WHERE id = unhex(?) ORDER BY time"
-        return [Publication(segment_id, agent, time) for agent, time in self._database.query(sql, segment_id)]
 
     async def store_loaded_entries(self) -> None:
         """Write the rows that a restored database lacks, and the records of files that were found without one."""
@@ -244,8 +155,8 @@ class Outbox:
             await self._database.set_value(HAS_RECORDS_KEY, value=True)
 
     async def _insert_rows(self, publications: list[Publication]) -> None:
-        rows = [(item.segment_id, item.agent, item.time) for item in publications]
-        await self._database.write(lambda transaction: transaction.execute_many(_INSERT_PUBLICATION, rows))
+        values = [(item.segment_id, item.agent, item.time) for item in publications]
+        await self._database.write(lambda transaction: transaction.execute_many(rows.INSERT_PUBLICATION, values))
 
     def list_publications(self, segment_ids: Iterable[str]) -> list[Publication]:
         """Return the publications of those `segment_ids` that are queued or lost."""
@@ -311,11 +222,7 @@ class Outbox:
         return is_listed or self._has_outcome(segment_id)
 
     def _has_outcome(self, segment_id: str) -> bool:
-        return self._has_row_status(segment_id, "saved") or self._receipts.has_rows(segment_id)
-
-    def _has_row_status(self, segment_id: str, status: PublicationStatus) -> bool:
-        sql = "SELECT 1 FROM publications WHERE id = unhex(?) AND status = ?"
-        return bool(self._database.query(sql, segment_id, status))
+        return rows.has_status(self._database, segment_id, "saved") or self.receipts.has_rows(segment_id)
 
     async def _store_publication(
         self, incoming: IncomingSegment, upload: Upload, time: float, *, was_saved: bool
@@ -323,10 +230,10 @@ class Outbox:
         """Return the ID of the publication's receipt."""
 
         def record_unsaved(transaction: Transaction) -> None:
-            transaction.execute(_INSERT_UNSAVED, upload.id, upload.size)
+            transaction.execute(rows.INSERT_UNSAVED, upload.id, upload.size)
             self.unpruned_discards.delete_rows(transaction, [upload.id])
             if was_saved:
-                transaction.execute(_INVALIDATE_OUTCOME, upload.id)
+                transaction.execute(rows.INVALIDATE_OUTCOME, upload.id)
 
         nonces = self.records.get_discard_nonces(upload.id)
         publication = Publication(upload.id, upload.agent, time, nonces, is_from_this_process=True)
@@ -338,8 +245,8 @@ class Outbox:
         # An unchecked disk may lack a discard.
         modified_time = publication.get_modified_time(may_follow_discard=bool(nonces) or not self._node.is_ready)
         if was_saved:
-            is_first_saved = self._get_statuses([upload.id], skip_damaged_adds=True) == ["saved"]
-            await self._receipts.record_repeat(upload.id, publication.receipt_id, is_first_saved=is_first_saved)
+            is_first_saved = self.get_statuses([upload.id], skip_damaged_adds=True) == ["saved"]
+            await self.receipts.record_repeat(upload.id, publication.receipt_id, is_first_saved=is_first_saved)
         try:
             await incoming.publish_durably(self._insert_rows([publication]))
             # These report a missing file as a loss, so they are written after its name and before its receipt.
@@ -396,10 +303,10 @@ class Outbox:
 
         def record_outcome(transaction: Transaction) -> None:
             transaction.execute("UPDATE publications SET status = ? WHERE id = unhex(?)", status, segment_id)
-            transaction.execute(_DELETE_UNSAVED, segment_id)
+            transaction.execute(rows.DELETE_UNSAVED, segment_id)
             if status == "saved":
                 loaded_ids = [item.receipt_id for item in publications if not item.is_from_this_process]
-                self._receipts.record_upload(transaction, segment_id, loaded_ids)
+                self.receipts.record_upload(transaction, segment_id, loaded_ids)
 
         async with self._locks.hold(segment_id):
             if segment_id not in self.entries:
@@ -436,7 +343,7 @@ class Outbox:
             elif status:
                 self._insert_entry(Upload(segment_id, status.size, entry.upload.agent), [], status)
             with contextlib.suppress(StorageFullError):  # A file that was found at the start may have no row yet.
-                await self._database.execute(_INSERT_UNSAVED, segment_id, entry.upload.size)
+                await self._database.execute(rows.INSERT_UNSAVED, segment_id, entry.upload.size)
 
     async def requeue_if_present(self, segment_id: str) -> None:
         """Queue a lost entry again if its file has returned, unless that is damaged."""
@@ -458,7 +365,7 @@ class Outbox:
         """Forget those of the lost `segment_ids` that are pruned, or were saved only after their publication."""
         lookup = self._node.catalog.look_up(segment_ids)
         for segment_id in [*lookup.adds, *lookup.prunes]:
-            if segment_id in lookup.prunes or not self._has_row_status(segment_id, "unknown"):
+            if segment_id in lookup.prunes or not rows.has_status(self._database, segment_id, "unknown"):
                 await self.forget_loss(segment_id)
 
     async def forget_loss(self, segment_id: str) -> bool:
@@ -511,7 +418,7 @@ class Outbox:
             self._files.volume.sync_names([segment_id])
 
         await self._files.run_blocking(delete_and_sync)
-        await self._database.execute(_DELETE_UNSAVED, segment_id)
+        await self._database.execute(rows.DELETE_UNSAVED, segment_id)
         await self.records.delete_publications(self.list_publications([segment_id]))
 
     def _remove_entry(self, segment_id: str) -> None:
@@ -528,7 +435,7 @@ class Outbox:
         # The prune record answers receipts from now on. If the process ends before it deletes a file, the next one
         # queues that file again, and its uploader finds the prune.
         transaction.execute(f"DELETE FROM publications WHERE {ID_IN_LIST}", encode_list(segment_ids))
-        self._receipts.delete_rows(transaction, segment_ids)
+        self.receipts.delete_rows(transaction, segment_ids)
         self.unpruned_discards.delete_rows(transaction, segment_ids)
         transaction.on_commit(queue_deletions)
 
@@ -546,31 +453,7 @@ class Outbox:
         sql = "SELECT agent, time FROM publications WHERE id = unhex(?) ORDER BY time LIMIT 1"
         return next(iter(self._database.query(sql, segment_id)), None)
 
-    async def handle_get_receipts(self, _principal: Principal, request: GetReceipts) -> list[PublicationStatus]:
-        self.check_loaded()
-        receipt_ids = request.receipt_ids or [None] * len(request.ids)
-        if len(receipt_ids) != len(request.ids):
-            raise InvalidRequestError(f"receipt_ids has {len(receipt_ids)} items, but ids has {len(request.ids)}.")
-        receipts = list(zip(request.ids, receipt_ids, strict=True))
-
-        def find_saved() -> set[tuple[str, str | None]]:
-            return {(key, name) for key, name in receipts if name and self._receipts.is_saved(key, name)}
-
-        def has_no_queued() -> bool:
-            return all(self.entries[key].status != "queued" for key in self.entries.keys() & awaited_ids)
-
-        awaited_ids = {segment_id for segment_id, _ in set(receipts) - find_saved()}
-        await self.changed.wait_until(has_no_queued, request.wait_seconds)
-        statuses, saved_receipts = self._get_statuses(request.ids), find_saved()
-        for index, (segment_id, receipt_id) in enumerate(receipts):
-            if statuses[index] != "pruned" and (segment_id, receipt_id) in saved_receipts:
-                statuses[index] = "saved"
-            elif statuses[index] == "saved" and receipt_id not in {None, FIRST_RECEIPT_ID}:
-                # R4: the add and the rows may precede this repeat. Only an entry's status is from a later upload.
-                statuses[index] = "saved" if segment_id in self.entries else "unknown"
-        return statuses
-
-    def _get_statuses(self, segment_ids: list[str], *, skip_damaged_adds: bool = False) -> list[PublicationStatus]:
+    def get_statuses(self, segment_ids: list[str], *, skip_damaged_adds: bool = False) -> list[PublicationStatus]:
         """Return the status of the latest known publication of each segment."""
         lookup = self._node.catalog.look_up(segment_ids, skip_damaged_adds=skip_damaged_adds)
         sql = (
@@ -581,27 +464,3 @@ class Outbox:
         statuses.update({key: self.entries[key].status for key in self.entries.keys() & segment_ids})
         statuses.update(dict.fromkeys(lookup.prunes, "pruned"))
         return [statuses.get(segment_id, "unknown") for segment_id in segment_ids]
-
-    async def handle_acknowledge_losses(self, _principal: Principal, request: AcknowledgeLosses) -> list[str]:
-        self.check_loaded()
-        for segment_id in request.ids:
-            await self.requeue_if_present(segment_id)
-        return [segment_id for segment_id in request.ids if await self.forget_loss(segment_id)]
-
-    async def handle_flush(self, _principal: Principal, request: Flush) -> int:
-        def count_queued() -> int:
-            entries = (entry for entry in self.entries.values() if entry.may_belong_to(request.agent))
-            return sum(entry.status == "queued" or not entry.last_error for entry in entries)  # Not failed removals.
-
-        def list_lost_ids() -> list[str]:
-            return [segment_id for segment_id, entry in self.lost_entries.items() if entry.may_belong_to(request.agent)]
-
-        self.check_loaded()
-        await self.changed.wait_until(lambda: list_lost_ids() or count_queued() == 0, request.wait_seconds)
-        await self.resolve_losses(list_lost_ids()[:MAX_BATCH_ID_COUNT])
-        if lost_ids := list_lost_ids():
-            raise NotFoundError(
-                f"{self._node.name} lost {format_count(len(lost_ids), 'unsaved segment')} to a damaged or missing "
-                f"outbox file: {', '.join(lost_ids[:MAX_NAMED_LOSS_COUNT])}. {LOSS_REMEDY}"
-            )
-        return count_queued()

@@ -8,19 +8,21 @@ from collections.abc import AsyncGenerator, Callable, Iterator
 
 import msgspec
 
-from replayhub.concurrency import cancel_tasks, get_time
+from replayhub.concurrency import cancel_tasks, gather_all, get_time
 from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
 from replayhub.node.progress import SLOW_TRANSFER_SECONDS, ThroughputMonitor
 from replayhub.site.catalog.mirror import CatalogMirror
-from replayhub.site.outbox.queue import Outbox, OutboxEntry
+from replayhub.site.outbox.entry import OutboxEntry
+from replayhub.site.outbox.queue import Outbox
 from replayhub.site.outbox.retry_schedule import RetrySchedule, compute_backoff
 from replayhub.site.outbox.upload_policy import Egress
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader
 from replayhub.store.compression import open_stored_file
 from replayhub.store.incoming import IncomingSegment
+from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
 from replayhub.store.volume import Chunk
 from replayhub.transport.messages.agent import PublicationStatus
 from replayhub.transport.messages.base import Upload
@@ -28,6 +30,7 @@ from replayhub.transport.messages.base import Upload
 logger = logging.getLogger(__name__)
 
 UPLOAD_CONCURRENCY = 4
+SMALL_GROUP_LENGTH = 4  # For each worker. A hub admits 16 uploads of one site.
 ARRIVAL_CONCURRENCY = 4  # Separate workers, so that an agent that stalls while it sends cannot block the queue.
 RETRY_CONCURRENCY = 2  # Separate workers too, so that entries that keep failing take no slot from the others.
 
@@ -76,10 +79,13 @@ class Uploader:
         return f"{state} The last attempt failed: {entry.last_error}" if entry.last_error else state
 
     def _find_next(self) -> OutboxEntry | None:
+        return next(self._iterate_idle(), None)
+
+    def _iterate_idle(self) -> Iterator[OutboxEntry]:
         # Every worker calls this after each change of the outbox, so entries that a schema holds cost no Python call.
         segment_ids = itertools.filterfalse(self._egress.held_ids.__contains__, self._outbox.entries)
         entries = (self._outbox.entries[key] for key in segment_ids if key not in self._retries)
-        return next(filter(self._is_idle, entries), None)
+        return filter(self._is_idle, entries)
 
     def _is_idle(self, entry: OutboxEntry) -> bool:
         return entry.upload.id not in self._active_ids and not self._egress.is_held(entry.upload.id)
@@ -97,9 +103,16 @@ class Uploader:
         return [link for link in links if link.is_accepting and link.state and link.state.has_peer]
 
     async def upload_next(self) -> None:
-        """Make the first attempt for the oldest entry."""
+        """Make the first attempt for the oldest entry, and for the next ones too if they are all small."""
         while (entry := self._find_next()) is None:
             await self._outbox.changed.wait()
+        # Round trips and commits limit small uploads, and concurrent ones share the commits of both hubs and the site.
+        small = itertools.takewhile(lambda item: item.upload.size <= MAX_BATCHED_SEGMENT_BYTES, self._iterate_idle())
+        entries = list(itertools.islice(small, 0 if self._consecutive_failure_count else SMALL_GROUP_LENGTH)) or [entry]
+        self._active_ids.update(item.upload.id for item in entries)
+        await gather_all(*map(self._make_first_attempt, entries))
+
+    async def _make_first_attempt(self, entry: OutboxEntry) -> None:
         error = await self._attempt_entry(entry)
         if error is None:
             self._consecutive_failure_count = 0
