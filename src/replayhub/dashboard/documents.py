@@ -105,4 +105,4 @@ def create_documents(kit: Kit, timeout_seconds: float, max_lag_seconds: float) -
     }
     if kit.role != "operator":
         operator_documents = dict.fromkeys(operator_documents, Document(lambda: None, 0.0))
-    return {"/status.json": Document(fetch_overview, 5.0)} | operator_documents
+    return {"/status.json": Document(fetch_overview, 15.0)} | operator_documents

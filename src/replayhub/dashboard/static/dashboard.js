@@ -225,6 +225,12 @@ function renderDocuments() {
 
 async function pollDocument(name) {
   const { intervalSeconds, timeoutSeconds } = SOURCES[name];
+  if (document.hidden && documents[name]) {
+    // The status of a large network is megabytes, which a background tab need not fetch.
+    documents[name].error = "Refreshing, after a pause while this tab was in the background.";
+    renderDocument(name);
+    await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  }
   const content = await fetch(`${name}.json`, { signal: AbortSignal.timeout(1000 * timeoutSeconds) })
     .then((response) => response.json())
     .catch(() => ({ error: "The command 'replayhub dashboard' does not answer." }));
