@@ -3,7 +3,7 @@
 import contextlib
 import hmac
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector, generate_latest
@@ -64,6 +64,13 @@ class NodeMetrics:
                     self.traffic.record_transfer(
                         client, validate_segment_id(segment_id), exchange.streamed_bytes, is_upload=is_upload
                     )
+
+    def record_batch(self, client: Principal, files: Mapping[str, bytes]) -> None:
+        """Count the stored files in the response to a message."""
+        self._bytes.labels("download").inc(sum(map(len, files.values())))
+        if self.traffic:
+            for segment_id, data in files.items():
+                self.traffic.record_transfer(client, segment_id, len(data), is_upload=False)
 
     async def render_metrics(self, token: str) -> bytes:
         if not self._is_scrape_token(token):

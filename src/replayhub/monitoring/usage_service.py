@@ -15,12 +15,16 @@ from replayhub.monitoring.traffic_store import TrafficStore
 from replayhub.node.base import Node
 from replayhub.transport.messages import usage
 from replayhub.transport.messages.base import Request
+from replayhub.transport.messages.batch import ReadSegmentBatch
 from replayhub.transport.messages.replication import ReadSmallReplicas
 from replayhub.transport.service import Principal, Route
 
 _GetFiles = Callable[[Any], Mapping[str, bytes]]
 # The messages whose responses carry segments. `NodeMetrics` counts the transfers of the other routes.
-_FILE_GETTERS: dict[type[Request[Any]], _GetFiles] = {ReadSmallReplicas: lambda response: response}
+_FILE_GETTERS: dict[type[Request[Any]], _GetFiles] = {
+    ReadSegmentBatch: lambda response: response.files,
+    ReadSmallReplicas: lambda response: response,
+}
 
 
 def serve_usage(node: Node, metrics: NodeMetrics, traffic_path: Path) -> contextlib.AbstractAsyncContextManager[None]:
@@ -32,7 +36,7 @@ def serve_usage(node: Node, metrics: NodeMetrics, traffic_path: Path) -> context
     )
     node.routes = {
         **node.routes,
-        **{key: _count_files(node.routes[key], get_files, traffic) for key, get_files in _FILE_GETTERS.items()},
+        **{key: _count_files(node.routes[key], get_files, metrics) for key, get_files in _FILE_GETTERS.items()},
         usage.GetSegmentUsage: Route(OPERATORS, SegmentUsage(node.catalog).handle_get),
         usage.StoreTrafficCopy: Route(HUBS, traffic.handle_store_copy, needs_readiness=False),
         usage.GetTrafficUsage: Route(OPERATORS, traffic.handle_get_usage, needs_readiness=False),
@@ -41,11 +45,10 @@ def serve_usage(node: Node, metrics: NodeMetrics, traffic_path: Path) -> context
     return _store_traffic(node, traffic)
 
 
-def _count_files(route: Route, get_files: _GetFiles, traffic: TrafficMeter) -> Route:
+def _count_files(route: Route, get_files: _GetFiles, metrics: NodeMetrics) -> Route:
     async def handle_and_count(principal: Principal, request: Request[Any]) -> Any:
         response = await route.handle(principal, request)
-        for segment_id, data in get_files(response).items():
-            traffic.record_transfer(principal, segment_id, len(data), is_upload=False)
+        metrics.record_batch(principal, get_files(response))
         return response
 
     return replace(route, handle=handle_and_count)
