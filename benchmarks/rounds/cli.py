@@ -55,6 +55,7 @@ WORKLOAD_OPTIONS = [
             ("--hubs", "hub_count", COUNT, "Number of hubs."),
             ("--sites", "site_count", COUNT, "Number of sites. Agents and the hubs' egress rate follow it."),
             ("--agents", "agent_count", COUNT, "Number of agents."),
+            ("--relays", "relay_count", click.IntRange(min=0), "Sites that relay: the fastest of each home hub."),
             ("--hub-egress", "hub_egress_megabits", parse_megabits, "Each hub's egress rate, before --scale."),
             ("--segment-size", "segment_sizes", lambda text: (parse_size(text),), "One size, before --scale."),
             ("--segments-per-hour", "segments_per_hour", POSITIVE, "Rate of the whole network, outside bursts."),

@@ -137,7 +137,7 @@ def describe_site(item: AnalyzedRun, name: str) -> Row:
     is_hub_killed = any(outage.node == site.home_hub for outage in item.plan.outages)
     return {
         "seed": item.plan.workload.seed,
-        "site": name,
+        "site": f"{name}{' (relay)' * bool(site.relay_port)}",
         "Mbit/s": round(site.ingress_rate / BYTES_PER_MEGABIT / item.plan.workload.scale),
         "home hub": f"{site.home_hub}{' (killed)' * is_hub_killed}",
         "its sites": sum(other.home_hub == site.home_hub for other in item.plan.sites),
@@ -182,9 +182,13 @@ def generate_byte_rows(runs: Sequence[AnalyzedRun]) -> Iterator[Row]:
             totals["one stored copy"].update(bytes=stored_bytes, raw=raw_bytes)
             totals["hub disks: replicas, of 2 copies"].update(bytes=replica_bytes, raw=2 * raw_bytes)
             totals["hub disks: caches, of 1 copy"].update(bytes=sum(records.cache_bytes.values()), raw=raw_bytes)
+        download_bytes = (len(plan.sites) - 1) * raw_bytes
+        for total_bytes, relayed_bytes in records.download_counts.values() if plan.workload.relay_count else ():
+            raw = download_bytes / len(records.download_counts)
+            totals["sites downloaded from hubs, of 1 copy each"].update(bytes=total_bytes - relayed_bytes, raw=raw)
+            totals["sites downloaded from relays, of 1 copy each"].update(bytes=relayed_bytes, raw=raw)
         if {hub.host for hub in plan.hubs} & {site.host for site in plan.sites}:
             continue
-        download_bytes = (len(plan.sites) - 1) * raw_bytes
         for figure, nodes, counter, expected_bytes in [
             ("WAN: sites received, of 1 copy for each other site", plan.sites, "received_bytes", download_bytes),
             ("WAN: sites sent, of 1 copy", plan.sites, "sent_bytes", raw_bytes),

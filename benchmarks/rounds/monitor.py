@@ -57,6 +57,9 @@ class Monitor:
             step = max(step + 1, math.ceil(clock.get_time() / SAMPLE_INTERVAL_SECONDS))
         self._record_samples(clock)
         self._record_arrivals(clock)
+        for site in self._sites:
+            if counts := self._nodes.get_download_counts(site):
+                self._nodes.records.download_counts[site] = counts
         for hub in self._hubs:
             if (paths := self._nodes.list_replica_files(hub)) is not None:
                 self._nodes.records.replica_sizes[hub] = read_sizes(paths)

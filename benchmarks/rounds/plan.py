@@ -21,6 +21,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     ingress_rate: float
     loss_percent: float = 0.0
     home_hub: str | None = None  # Of a site.
+    relay_port: int | None = None
 
 
 class Phase(msgspec.Struct, frozen=True):

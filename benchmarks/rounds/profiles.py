@@ -23,6 +23,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     region_count: int = 6
     site_count: int = 40
     agent_count: int = 150
+    relay_count: int = 0  # Of the sites.
     region_skew: float = 1.0  # The expected site count of the largest region over that of the smallest.
     site_megabits: tuple[float, ...] = (1000,)  # Link rates, in the proportions in which sites have them.
     hub_egress_megabits: float = 3400

@@ -21,6 +21,7 @@ from replayhub.deployment.inventory import HubEntry, Inventory, SiteEntry
 from replayhub.deployment.local_network import LocalNetwork
 from replayhub.deployment.provision import ADMIN_KIT_NAME, provision_network
 from replayhub.store.data_directory import initialize_data_directory
+from replayhub.transport.messages.status import GetStatus
 
 NETWORK_DIRECTORY_NAME = "network"
 SEGMENT_ID_PATTERN = re.compile("[0-9a-f]{64}")
@@ -73,6 +74,12 @@ class ReplayHubNodes(Nodes):
     def start_node(self, name: str) -> None:
         self._nodes[name].start()
 
+    def get_download_counts(self, site: str) -> tuple[int, int] | None:
+        with contextlib.suppress(replayhub.ReplayHubError):
+            status = self._nodes[site].create_channel().call(GetStatus())
+            return status.downloaded_bytes, status.relay.received_bytes if hasattr(status, "relay") else 0
+        return None
+
     def list_replica_files(self, hub: str) -> dict[str, Path]:
         return list_segment_files(NodeDirectory(self._nodes[hub].directory).data_path / "segments")
 
@@ -94,7 +101,12 @@ class ReplayHubSystem:
         plan, network_directory = self._plan, plan_directory / NETWORK_DIRECTORY_NAME
         hubs = [HubEntry(name=hub.name, address=f"{hub.host}:{hub.port}") for hub in plan.hubs]
         sites = [
-            SiteEntry(name=site.name, address=f"127.0.0.1:{site.port}", preferred_hub=site.home_hub)
+            SiteEntry(
+                name=site.name,
+                address=f"127.0.0.1:{site.port}",
+                preferred_hub=site.home_hub,
+                **({"relay_address": f"{site.host}:{site.relay_port}"} if site.relay_port else {}),
+            )
             for site in plan.sites
         ]
         provision_network(network_directory, Inventory(hubs, sites))

@@ -48,18 +48,20 @@ def format_headline(figures: Row) -> str:
         return "p99 round turnaround: VOID"
     row = figures["rounds"][0]
     suffix = f" (provisional: pool {MIN_ROUND_COUNT} rounds)" if figures["is_provisional"] else ""
-    return (
-        f"p99 round turnaround: {row['p99']:.3f} s over {row['count']} rounds, bound {row['bound p99']:.3f} s{suffix}"
-    )
+    bound = f"bound {row['bound p99']:.3f} s"
+    if relay_count := figures["workload"].relay_count:
+        bound = f"{relay_count} relays, site links' bound {row['site-link bound p99']:.3f} s, without relays {bound}"
+    return f"p99 round turnaround: {row['p99']:.3f} s over {row['count']} rounds, {bound}{suffix}"
 
 
 def format_markdown(figures: Row) -> str:
     """The last line has p99 round turnaround."""
     workload = figures["workload"]
+    relays = f" ({workload.relay_count} of them relays)" if workload.relay_count else ""
     lines = [
         f"## {figures['release']}: `{workload.profile}` with `{workload.payload}` payloads",
         "",
-        f"{workload.hub_count} hubs, {workload.site_count} sites and {workload.agent_count} agents, "
+        f"{workload.hub_count} hubs, {workload.site_count} sites{relays} and {workload.agent_count} agents, "
         f"at scale {workload.scale:g}.",
     ]
     for key, title in TABLE_TITLES.items():

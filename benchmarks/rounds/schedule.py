@@ -9,6 +9,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import click
+import msgspec
 
 from benchmarks.rounds.plan import BYTES_PER_MEGABIT, WARMUP_PHASE, Node, Outage, Phase, Plan, Round, Segment
 from benchmarks.rounds.profiles import Workload
@@ -75,7 +76,19 @@ def draw_nodes(
             home_hub=region_hubs[index % len(region_hubs)].name,
         )
         sites.append(site)
-    return hubs, sites
+    return hubs, assign_relay_ports(sites, workload.relay_count, first_port + len(hubs) + len(sites))
+
+
+def assign_relay_ports(sites: list[Node], relay_count: int, first_port: int) -> list[Node]:
+    """Each home hub gets one relay, largest first, and then more in proportion to its sites. Its fastest ones relay."""
+    groups = defaultdict(list)
+    for site in sorted(sites, key=lambda site: -site.egress_rate):
+        groups[site.home_hub].append(site)
+    ranking = sorted(
+        (rank / len(group), -len(group), site.name) for group in groups.values() for rank, site in enumerate(group)
+    )
+    ports = {name: first_port + index for index, (*_, name) in enumerate(ranking[:relay_count])}
+    return [msgspec.structs.replace(site, relay_port=ports.get(site.name)) for site in sites]
 
 
 def draw_phases(workload: Workload, generator: random.Random) -> list[Phase]:
@@ -153,6 +166,8 @@ def postpone_rounds(draws: list[RoundDraw], agent_sites: dict[str, str], outages
 def validate_workload(workload: Workload) -> None:
     if workload.agent_count < workload.site_count:
         raise click.UsageError(f"--agents must be at least --sites ({workload.site_count}).")
+    if workload.relay_count > workload.site_count:
+        raise click.UsageError(f"--relays must be at most --sites ({workload.site_count}).")
     if workload.hub_count < (min_hub_count := 2 + workload.down_hub_count + workload.has_bursts):
         raise click.UsageError(f"--hubs must be at least {min_hub_count} for the profile {workload.profile}.")
     if min(workload.timeout_seconds, workload.duration_seconds) <= 0:

@@ -50,6 +50,10 @@ class Nodes:
     def start_node(self, name: str) -> None:
         raise click.ClickException(f"This system cannot restart {name}. Use a profile without outages.")
 
+    def get_download_counts(self, site: str) -> tuple[int, int] | None:
+        """Return the bytes that the site's process has downloaded, and how many of them came from relays."""
+        return None
+
     def list_replica_files(self, hub: str) -> dict[str, Path] | None:
         """Return the hub's durable copies, by segment ID."""
         return None

@@ -51,6 +51,16 @@ def test_agents_learn_and_promises_hold_through_a_hub_restart(tmp_path):
     assert (output_directory / "report.html").read_text().count("hub-1 restarted") == 2
 
 
+def test_demo_with_three_sites_has_a_relay(tmp_path):
+    options = "--hubs", "3", "--sites", "3", "--agents", "3", "--duration", "8s", "--round-interval", "1s", "--json"
+    with start_demo(tmp_path, *options) as process:
+        stdout, stderr = process.communicate(timeout=300)
+    assert process.returncode == 0, stdout + stderr
+    transfer = json.loads(stdout)["relay_transfer"]
+    assert (transfer["relay"], transfer["reader_count"]) == ("site-3", 1)
+    assert "The relay is listening" in (tmp_path / "replayhub-demo/logs/site-3.log").read_text()
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_an_interrupt_leaves_no_process_or_data(tmp_path, signal_number):
     with start_demo(tmp_path, *SMALL_NETWORK) as process:

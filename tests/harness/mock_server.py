@@ -10,8 +10,11 @@ from replayhub.transport.kit import Kit
 
 
 @contextlib.asynccontextmanager
-async def run_mock_server(directory, handle_request):
-    """Yield an agent kit for a server that awaits `handle_request(reader, writer)` after each request's headers."""
+async def run_mock_server(directory, handle_request, port=0, *, passes_request=False):
+    """Yield an agent kit for a server that awaits `handle_request(reader, writer)` after each request's headers.
+
+    With `passes_request`, those headers are a third argument.
+    """
     authority, chain_path, tasks = create_authority("Mock CA"), directory / "mock.pem", []
     certificate = issue_server_certificate(authority, "mock", ["127.0.0.1"])
     chain_path.write_text(certificate.chain_pem + certificate.key_pem)
@@ -20,11 +23,11 @@ async def run_mock_server(directory, handle_request):
 
     async def handle_connection(reader, writer):
         with contextlib.suppress(OSError, asyncio.IncompleteReadError), contextlib.closing(writer):
-            await reader.readuntil(b"\r\n\r\n")
-            await handle_request(reader, writer)
+            request = await reader.readuntil(b"\r\n\r\n")
+            await handle_request(reader, writer, *[request] * passes_request)
 
     server = await asyncio.start_server(
-        lambda *streams: tasks.append(asyncio.create_task(handle_connection(*streams))), "127.0.0.1", 0, ssl=context
+        lambda *streams: tasks.append(asyncio.create_task(handle_connection(*streams))), "127.0.0.1", port, ssl=context
     )
     urls = {"mock": "https://{}:{}".format(*server.sockets[0].getsockname())}
     try:

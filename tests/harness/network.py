@@ -18,6 +18,7 @@ from tests.harness.waiting import wait_until
 class Network(LocalNetwork):
     """Provisions `hub-1`... and `site-1`...; `start_nodes` starts them. `site-N` prefers `hub-N`.
 
+    The last `relay_count` sites are relays.
     `hub_config` and `site_config` are TOML keys for every node of that role. Link faults need `use_proxy`, and
     `pause_background_checks` needs `can_pause_checks`. On exit, a traceback in any log raises AssertionError.
     """
@@ -28,6 +29,7 @@ class Network(LocalNetwork):
         hub_count=3,
         site_count=2,
         *,
+        relay_count=0,
         hub_config=None,
         site_config=None,
         use_proxy=False,
@@ -38,11 +40,14 @@ class Network(LocalNetwork):
         self._agents = contextlib.ExitStack()
         base_port, reservation = reserve_ports()
         self._resources.enter_context(reservation)
-        self._spare_ports = itertools.count(base_port + hub_count + site_count)
+        self._spare_ports = itertools.count(base_port + hub_count + site_count + relay_count)
         self._configs = {"hub": hub_config or {}, "site": site_config or {}}
         self.proxy = self._resources.enter_context(contextlib.closing(FaultProxy())) if use_proxy else None
         self.admin_kit = directory / ADMIN_KIT_NAME
-        provision_network(directory, create_local_inventory(hub_count, site_count, base_port))
+        inventory = create_local_inventory(hub_count, site_count, base_port, relay_count)
+        provision_network(directory, inventory)
+        for site in inventory.sites[site_count - relay_count :] if self.proxy else ():
+            self.proxy.node_names_by_address[site.relay_address] = site.name
         super().__init__(directory)
         for node in list(self.nodes.values()):
             self.register_node(node.config_path)

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import functools
 import json
 import logging
 import multiprocessing
@@ -15,9 +16,9 @@ from tests.simulation.oracle import ViolationError
 from tests.simulation.world import run_simulation
 
 
-def run_seed(seed):
+def run_seed(seed, **parameters):
     try:
-        return seed, run_simulation(seed), None
+        return seed, run_simulation(seed, **parameters), None
     except ViolationError as error:
         return seed, Counter(), str(error)
     except Exception:
@@ -35,6 +36,7 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=1)
     parser.add_argument("--workers", type=int, help="default: one for each core")
+    parser.add_argument("--relays", action="store_true", help="use three sites, all of them relays")
     parser.add_argument("--stop-at-failure", action="store_true")
     parser.add_argument("--verbose", action="store_true", help="print the faults and the nodes' logs")
     options = parser.parse_args()
@@ -42,8 +44,10 @@ def main():
     logging.basicConfig(level=logging.INFO if options.verbose else logging.CRITICAL, format="%(message)s")
     logging.root.handlers[0].addFilter(add_simulation_context)
     totals = Counter()
+    parameters = {"site_count": 3, "relay_count": 3, "block_bytes": 256} if options.relays else {}
+    seeds = range(options.first_seed, options.first_seed + options.count)
     with multiprocessing.get_context("fork").Pool(options.workers, maxtasksperchild=100) as pool:
-        for seed, counts, failure in pool.imap(run_seed, range(options.first_seed, options.first_seed + options.count)):
+        for seed, counts, failure in pool.imap(functools.partial(run_seed, **parameters), seeds):
             totals += counts + Counter({"seeds": 1, "failures": bool(failure)})
             if failure:
                 print(f"seed {seed}: {failure}", flush=True)

@@ -6,6 +6,7 @@ import itertools
 
 from tests.simulation.losses import LossLimiter
 from tests.simulation.page_damage import flip_catalog_bit
+from tests.simulation.relays import RELAY_FAULTS
 
 MAX_CONCURRENT_MEMBERSHIP_CHANGES = 2
 STORAGE_CAP_BYTES = 20_000
@@ -26,6 +27,8 @@ class FaultInjector:
         names = [name for name in vars(FaultInjector) if name.startswith("inject_")]
         enabled_names = [name for name in names if world.get_generator("enabled", name).random() < 0.6]
         self._enabled = [getattr(self, name) for name in enabled_names] or [self.inject_crash]
+        if world.relay_addresses:
+            self._enabled += [self._inject_relay_fault] * 2
         if world.has_partly_seen_rollbacks:
             self._enabled += [self._inject_partly_seen_rollback] * len(self._enabled)
 
@@ -121,6 +124,13 @@ class FaultInjector:
         await self._wait_randomly()
         await self._wait_randomly()
         link.slowdown_factor = 1
+
+    async def _inject_relay_fault(self):
+        machine = self._world.machines[self._generator.choice(list(self._world.relay_addresses))]
+        machine.relay_fault = self._generator.choice(RELAY_FAULTS)
+        self._world.record_fault(f"relay {machine.relay_fault}", machine.name)
+        await self._wait_randomly()
+        machine.relay_fault = None
 
     async def inject_full_disk(self):
         machine = self._choose_machine()

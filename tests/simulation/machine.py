@@ -13,12 +13,13 @@ import apsw
 
 from replayhub.catalog.database import Database, DatabaseDamagedError
 from replayhub.catalog.page_checksums import open_connection
-from replayhub.concurrency import defer_cancellation
+from replayhub.concurrency import defer_cancellation, repeat_forever
 from replayhub.node.environment import Environment
 from replayhub.transport.messages.sync import HubSignature
 from tests.simulation.disk import FREE_BYTES, Disk, SimulatedVolume
 from tests.simulation.loop import Process
-from tests.simulation.network import SimulatedChannel
+from tests.simulation.network import SimulatedChannel, SimulatedRelayChannel
+from tests.simulation.relays import serve_while_granted
 
 
 class SimulatedSigner:
@@ -41,6 +42,7 @@ class Machine:
         self.disk = Disk()
         self.disk_loss_count = 0
         self.clock_offset = 0.0
+        self.relay_fault = None  # One of RELAY_FAULTS.
         self.backup = None
         self.process = None
         self.node = None  # Set while the node accepts requests.
@@ -109,6 +111,8 @@ class Machine:
             self._world.oracle.attach_node(self, node)
             async with node.run():
                 self.node = node
+                if not self.is_hub and node.relay:
+                    node.start_task(repeat_forever(functools.partial(serve_while_granted, node.relay)))
                 await asyncio.Event().wait()
         except* apsw.IOError:
             process.check_alive()
@@ -163,6 +167,7 @@ class Machine:
             is_disk_stale=disk.is_stale,
             run_blocking=run_blocking,
             create_channel=functools.partial(SimulatedChannel, world, process, self.name),
+            create_relay_channel=functools.partial(SimulatedRelayChannel, world, process),
             signer=SimulatedSigner(self.name),
             get_wall_time=lambda: 1.8e9 + world.loop.time() + self.clock_offset,
             random=random.Random(world.get_generator("process", self.name).random()),

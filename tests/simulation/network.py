@@ -15,6 +15,7 @@ from replayhub.transport.messages.batch import SegmentBatch
 from replayhub.transport.segment_sender import is_bounded_range, parse_range
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS, Download, ReadRequest
 from tests.simulation.loop import current_process
+from tests.simulation.relays import RelayPort
 from tests.simulation.scale import PRODUCTION_BLOCK_BYTES
 from tests.simulation.transfers import TRANSFER_TIMEOUT_SECONDS, Body, Link
 
@@ -74,7 +75,7 @@ class SimulatedChannel:
     def __init__(self, world, process, token, target_name):
         self._world = world
         self._process = process
-        self._token = token
+        self._get_token = lambda: token
         self._target_name = target_name.removeprefix("https://")
 
     async def call(self, request, timeout_seconds=DEFAULT_CALL_TIMEOUT_SECONDS):
@@ -140,6 +141,9 @@ class SimulatedChannel:
         with contextlib.closing(body):
             yield download
 
+    def _get_service(self, machine):
+        return machine.node
+
     def _send_request(self, handle):
         """Return the future of the response. Once `handle` has sent one, its exceptions only reset the connection."""
         self._process.check_alive()
@@ -159,7 +163,7 @@ class SimulatedChannel:
                 send_reply(result)
 
             try:
-                await handle(node, node.authenticate(self._token), send_response)
+                await handle(node, node.authenticate(self._get_token()), send_response)
             except DatabaseDamagedError:
                 pass
             except ReplayHubError as error:
@@ -170,8 +174,8 @@ class SimulatedChannel:
 
         def accept_request():
             machine = self._world.machines.get(target)
-            if machine and machine.node and (source, target) not in network.refused_pairs:
-                machine.process.start_task(serve_request(machine.node, machine.process))
+            if machine and (service := self._get_service(machine)) and (source, target) not in network.refused_pairs:
+                machine.process.start_task(serve_request(service, machine.process))
             else:
                 send_reply(ErrorResponse("UnreachableError", "Connection refused."))
 
@@ -187,3 +191,14 @@ class SimulatedChannel:
         if isinstance(result, ErrorResponse):
             raise result.create_exception()
         return result
+
+
+class SimulatedRelayChannel(SimulatedChannel):
+    """A relay's address is its name and a port."""
+
+    def __init__(self, world, process, url, _certificate, get_ticket):
+        super().__init__(world, process, None, url.rpartition(":")[0])
+        self._get_token = get_ticket
+
+    def _get_service(self, machine):
+        return machine.node and machine.node.relay.announcer.listener and RelayPort(self._world, machine)

@@ -29,6 +29,7 @@ from tests.simulation.network import Network
 from tests.simulation.operator import OPERATOR_TOKEN, SimulatedOperator
 from tests.simulation.oracle import Oracle, ViolationError, list_live_adds
 from tests.simulation.payloads import vary_compression
+from tests.simulation.relays import get_relay_address
 from tests.simulation.scale import scale_constants
 
 logger = logging.getLogger(__name__)
@@ -48,6 +49,7 @@ class World:
         directory,
         *,
         block_bytes=None,
+        relay_count=0,
         has_one_way_cuts=False,
         has_partly_seen_rollbacks=False,
         **fixed_parameters,
@@ -68,6 +70,7 @@ class World:
         self.client_process = Process(self.loop, "clients")
         self.machines = {}
         self.hub_options = {}  # For each hub's next start.
+        self.site_options = {}
         self.is_under_load = True
         self.allow_shrink = True  # Whether the operator consents to changes that prune.
         self.storage_cap = self._draw_parameter("storage_cap", [None, None, STORAGE_CAP_BYTES])
@@ -75,7 +78,13 @@ class World:
         site_names = [f"site-{index}" for index in range(self._draw_parameter("site_count", [2, 3]))]
         members = [HubMember(name=name, url=f"https://{name}") for name in hub_names]
         roles = dict.fromkeys(hub_names, "hub") | dict.fromkeys(site_names, "site") | {OPERATOR_TOKEN: "operator"}
-        credentials = [Credential(name=name, role=roles[name], token_hashes=(hash_token(name),)) for name in roles]
+        self.relay_addresses = {name: get_relay_address(name) for name in site_names[len(site_names) - relay_count :]}
+        credentials = [
+            Credential(
+                name=name, role=role, token_hashes=(hash_token(name),), relay_address=self.relay_addresses.get(name)
+            )
+            for name, role in roles.items()
+        ]
         for name in hub_names:
             self.create_hub(name, [*members, VoterSet.create_first(members), *credentials])
         sites = [self._create_site(name, members) for name in site_names]
@@ -116,7 +125,7 @@ class World:
         return self.machines[name]
 
     def _create_site(self, name, members):
-        options = SiteOptions(
+        self.site_options[name] = SiteOptions(
             name,
             "network",
             members,
@@ -124,10 +133,11 @@ class World:
             preferred_hub=self.generator.choice(members).name,
             cache_bytes=self.generator.choice([5000, 10**6]),
             outbox_bytes=self.generator.choice([8000, 10**6]),
+            is_relay=name in self.relay_addresses,
         )
 
         def create_node(environment, bootstrap_settings):
-            return Site(environment, replace(options, initial_hubs=bootstrap_settings))
+            return Site(environment, replace(self.site_options[name], initial_hubs=bootstrap_settings))
 
         self.machines[name] = Machine(self, name, create_node, members)
         return self.machines[name]

@@ -127,6 +127,7 @@ class Credential(Setting, frozen=True, kw_only=True):
     authorization: Authorization | None = None
     succession: Succession | None = None  # Of the operator.
     has_started: bool = False  # Set by an added hub or a peer, because that hub may hold replicas from then on.
+    relay_address: str | None = None  # The operator allows this site to be a relay, which other sites reach there.
 
     @property
     def finality(self) -> int:

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import click
+import msgspec
 
 from replayhub.cli.options import F, ParsedType, json_option
 from replayhub.cli.output import format_json, print_result
@@ -85,6 +86,7 @@ def command(
     from replayhub.demo.scenario import run_scenario
 
     plan = create_plan(hub_count, site_count, agent_count or 2 * site_count, duration_seconds, round_seconds)
+    plan = msgspec.structs.replace(plan, has_relay=site_count > 2)  # It needs a publisher and a reader.
     log_directory = prepare_run(output_directory)
     with ProgressDisplay(plan) as display:
         report = create_report(plan, run_scenario(plan, log_directory, display))

@@ -15,7 +15,7 @@ from replayhub.transport.kit import load_kit
 @create_timeout_option("5s", "each node")
 @json_option
 def command(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
-    """Check reachability, proxy, trust, credentials, disk, bandwidth and copies.
+    """Check reachability, proxy, trust, credentials, disk, bandwidth, relays and copies.
 
     An agent's kit checks its site, and the admin kit every node. Exits with 1 if a check finds an error.
     """

@@ -15,7 +15,7 @@ from replayhub.cli.serve import create_serve_command
 from replayhub.client.confirmation import confirm_changes
 from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import send_ordered_change
-from replayhub.deployment.inventory import SiteEntry
+from replayhub.deployment.inventory import SiteEntry, derive_listen_address
 from replayhub.transport.messages.access import MAX_INVITATION_SECONDS, InviteSite, SetSiteAccess
 
 DEFAULT_SITE_ADDRESS = "127.0.0.1:7399"
@@ -26,6 +26,12 @@ _keep_cursors_option = click.option(
     "should_keep_cursors",
     is_flag=True,
     help="Keep the commits and rejections that the site has mirrored. Use it only if its token has not leaked.",
+)
+_no_relay_option = click.option(
+    "--no-relay",
+    "should_remove_relay",
+    is_flag=True,
+    help="Withdraw the site's relay address, which is otherwise kept.",
 )
 
 
@@ -39,6 +45,7 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
     @click.option(
         "--expires-in", "lifetime_seconds", type=options.TIMEOUT, default="7d", show_default=True, help="At most 30d."
     )
+    @click.option("--relay-address", type=ADDRESS, help="Allow the site to be a relay, which other sites reach there.")
     @options.reason_option
     @options.json_option
     def print_join_code(
@@ -47,19 +54,24 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
         kit_path: Path,
         hub_name: str | None,
         lifetime_seconds: float,
+        relay_address: str | None,
         reason: str,
         as_json: bool,
         is_confirmed: bool = True,
         should_keep_cursors: bool = False,
+        should_remove_relay: bool = False,
     ) -> None:
         from replayhub.deployment.joining import encode_join_code, invite_site
 
         if lifetime_seconds > MAX_INVITATION_SECONDS:
             raise click.BadParameter("Expected at most 30d.", param_hint="--expires-in")
+        if relay_address and should_remove_relay:
+            raise click.UsageError("--relay-address and --no-relay exclude each other.")
         client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
         if not is_confirmed:
             require_confirmation(f"Invalidate every token of {name}? It is disconnected until it uses the new code.")
         request = InviteSite(name, "", lifetime_seconds, is_reissue, reason, should_keep_cursors=should_keep_cursors)
+        request.relay_address, request.should_remove_relay = relay_address, should_remove_relay
         hub = client.select_ready_hub(hub_name)
         code, expiry_time = invite_site(client, kit_path, request, hub.name)
         text = encode_join_code(code)
@@ -69,10 +81,15 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
             f"At {name}, save it as code.txt, and run: replayhub site join - --address HOST:PORT < code.txt",
             err=True,
         )
+        if relay_address:
+            listen = derive_listen_address(relay_address)
+            click.echo(f'The site relays only if its site.toml has: relay_listen = "{listen}"', err=True)
         if is_reissue:  # An addition withdraws nothing.
             confirm_changes(hub)
 
-    return options.yes_option(_keep_cursors_option(print_join_code)) if is_reissue else print_join_code
+    return (
+        options.yes_option(_keep_cursors_option(_no_relay_option(print_join_code))) if is_reissue else print_join_code
+    )
 
 
 def _create_access_command(command_name: str, state: AccessState, description: str) -> click.Command:
@@ -160,15 +177,17 @@ def join_network(
 @options.admin_kit_option
 @options.json_option
 def list_sites(kit_path: Path, as_json: bool) -> None:
-    """List sites as invited, active, suspended or revoked."""
+    """List sites as invited, active, suspended or revoked, with their relay addresses."""
     settings = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS).settings
     rows = []
     for name, credential in sorted(settings.get_all(Credential).items()):
         if credential.role == "site":
             state = settings.get_access_state(name)
-            rows.append((name, "invited" if state == "active" and not credential.token_hashes else state))
+            state_name = "invited" if state == "active" and not credential.token_hashes else state
+            rows.append({"name": name, "state": state_name, "relay_address": credential.relay_address})
     if as_json:
         for row in rows:
-            click.echo(format_json(dict(zip(("name", "state"), row, strict=True))))
+            click.echo(format_json({key: value for key, value in row.items() if value}))
     else:
-        click.echo(format_table(("SITE", "STATE"), rows))
+        titles = ("SITE", "STATE", "RELAY")[: 2 + any(row["relay_address"] for row in rows)]
+        click.echo(format_table(titles, [[value or "" for value in row.values()][: len(titles)] for row in rows]))

@@ -82,6 +82,7 @@ def format_status(status: NetworkStatus) -> str:
     tables = {
         "HUB,STATE,SEGMENTS,SYNC LAG,REPLICAS,STORED,CAP,FREE,UNDER-REPLICATED": _generate_hub_rows(status),
         SITE_HEADER: _generate_site_rows(status),
+        "RELAY,ADDRESS,SENT,UNREACHABLE FROM": _generate_relay_rows(status),
         AGENT_HEADER: generate_agent_rows(status),
         "REJECTED BY,SEGMENT,REASON": _generate_rejection_rows(status),
     }
@@ -125,6 +126,14 @@ def _generate_site_rows(status: NetworkStatus) -> Iterator[Row]:
     for name, timestamp in status.site_report_times.items():
         if timestamp is None:
             yield name, "suspended" if name in status.suspended_sites else "unknown"
+
+
+def _generate_relay_rows(status: NetworkStatus) -> Iterator[Row]:
+    for relay in status.sites:
+        if relay.relay.is_enabled:
+            links = ((site.name, link) for site in status.sites for link in site.relay.links)
+            names = ", ".join(name for name, link in links if link.name == relay.name and link.error)
+            yield relay.name, relay.relay.address or "not granted", format_size(relay.relay.sent_bytes), names
 
 
 def generate_agent_rows(status: NetworkStatus) -> Iterator[Row]:

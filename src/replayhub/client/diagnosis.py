@@ -169,6 +169,21 @@ def _check_disk(node: HubStatus | SiteStatus) -> Finding:
     return Finding("warning" if is_low else "ok", "disk", node.name, detail, remedy)
 
 
+def _check_relays(site: SiteStatus) -> Iterator[Finding]:
+    """Hubs replace any relay, so none of these findings is an error."""
+    if site.relay.address:
+        yield Finding("ok", "relay", site.name, f"It is a relay at {site.relay.address}.")
+    elif site.relay.is_enabled:
+        remedy = "The operator runs 'replayhub site reissue --relay-address'. Or remove relay_listen from site.toml."
+        yield Finding("warning", "relay", site.name, "It has relay_listen, but no hub has granted an address.", remedy)
+    if reached_names := [link.name for link in site.relay.links if link.is_up]:
+        yield Finding("ok", "relay", site.name, f"It reaches the relays {', '.join(reached_names)}.")
+    for link in site.relay.links:
+        if not link.is_up:
+            remedy = f"Allow {link.url} in both sites' firewalls, and in any proxy without TLS inspection."
+            yield Finding("warning", "relay", f"{site.name} to {link.name}", link.error or "No response yet.", remedy)
+
+
 def _check_lag(site: SiteStatus, silent_seconds: float) -> Iterator[Finding]:
     level: Level = "warning" if silent_seconds or site.download_lag_seconds > LAG_WARNING_SECONDS else "ok"
     remedy = "Have the site run 'replayhub doctor'." if silent_seconds else suggest_link_remedy(site)
@@ -181,6 +196,7 @@ def _check_lag(site: SiteStatus, silent_seconds: float) -> Iterator[Finding]:
 def _check_site(site: SiteStatus) -> Iterator[Finding]:
     level: Level = "error" if site.is_link_too_slow else "ok"
     yield Finding(level, "bandwidth", site.name, describe_link(site), suggest_link_remedy(site))
+    yield from _check_relays(site)
     yield from (Finding("error", "outbox", *problem) for problem in find_outbox_problems(site))
     if site.abandoned_count:
         yield Finding("error", "copies", site.name, describe_abandonment(site), ABANDONMENT_REMEDY)

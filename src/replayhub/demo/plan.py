@@ -50,6 +50,7 @@ class DemoPlan(msgspec.Struct, frozen=True):
     learning: LearningOptions = LearningOptions()
     faults: dict[float, FaultKind] = msgspec.field(default_factory=DEMO_FAULTS.copy)  # By fraction of the duration.
     storage_cap_bytes: int | None = None  # Of every hub.
+    has_relay: bool = False  # The last site is one.
 
 
 def count_usable_cores() -> int:

@@ -6,6 +6,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from replayhub.units import format_count, format_size
+
 
 class Record(msgspec.Struct, tag=True):
     time: float
@@ -75,10 +77,26 @@ AnyRecord = Evaluation | Publication | Delivery | Exchange | Listing | Prune | C
 RecordType = TypeVar("RecordType", bound=Record)
 
 
+class RelayTransfer(msgspec.Struct):
+    """The distribution of one large segment, after the agents have stopped."""
+
+    relay: str
+    segment_bytes: int
+    reader_count: int  # The sites other than its publisher and the relay.
+    relayed_bytes: int
+
+    def __str__(self) -> str:
+        return (
+            f"{self.relay} is a relay. Of a final {format_size(self.segment_bytes)} segment, it sent "
+            f"{format_size(self.relayed_bytes)} to {format_count(self.reader_count, 'other site')} instead of the hubs."
+        )
+
+
 class History:
     """Records by type, in the order of their arrival. Threads may append while another one reads."""
 
     def __init__(self, records: Iterable[Record] = ()) -> None:
+        self.relay_transfer: RelayTransfer | None = None
         self._records: dict[type[Record], list[Any]] = defaultdict(list)
         for record in records:
             self.append(record)

@@ -10,7 +10,7 @@ import msgspec
 
 from replayhub.demo.plan import DemoPlan
 from replayhub.demo.promises import CheckResult, PromiseChecker
-from replayhub.demo.records import Delivery, Evaluation, Exchange, Fault, History, Prune, Publication
+from replayhub.demo.records import Delivery, Evaluation, Exchange, Fault, History, Prune, Publication, RelayTransfer
 from replayhub.learning.tasks import TASKS
 
 REPORT_VERSION = 1
@@ -47,6 +47,7 @@ class Report(msgspec.Struct, kw_only=True):
     final_errors_by_site: dict[str, TaskErrors]
     learning_curve: list[CurvePoint]
     rounds: list[RoundResult]
+    relay_transfer: RelayTransfer | None = None
 
     def describe_outcome(self) -> str:
         return "Every promise held." if self.passed else "A check FAILED."
@@ -86,6 +87,7 @@ def create_report(plan: DemoPlan, history: History) -> Report:
         },
         learning_curve=list(_compute_learning_curve(evaluations)),
         rounds=rounds,
+        relay_transfer=history.relay_transfer,
     )
 
 
@@ -124,7 +126,9 @@ def _compute_learning_curve(evaluations: list[Evaluation]) -> Iterator[CurvePoin
 
 
 def format_summary(report: Report) -> str:
-    lines = [report.describe_size(), report.describe_turnaround(), "", "Landmark error in voxels, before and after:"]
+    lines = [report.describe_size(), report.describe_turnaround()]
+    lines += [str(report.relay_transfer)] if report.relay_transfer else []
+    lines += ["", "Landmark error in voxels, before and after:"]
     first_errors, last_errors = report.learning_curve[0].errors, report.learning_curve[-1].errors
     lines += [*(f"  {task:12} {first_errors[task]:5.1f} -> {last_errors[task]:.1f}" for task in TASKS), ""]
     for check in report.checks:

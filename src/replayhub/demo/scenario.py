@@ -24,6 +24,7 @@ from replayhub.demo.records import (
     Prune,
     Publication,
 )
+from replayhub.demo.relay_step import run_relay_step
 from replayhub.demo.worker_pool import WorkerPool
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import READY_TIMEOUT_SECONDS, LocalNetwork, LocalNode, reserve_ports
@@ -59,15 +60,20 @@ def _run_network(plan: DemoPlan, network_directory: Path, display: ProgressListe
     base_port, reservation = reserve_ports()
     with reservation, contextlib.closing(FaultProxy()) as proxy:
         display.print_message(f"Starting {plan.hub_count} hubs and {plan.site_count} sites, each in its own process.")
-        provision_network(network_directory, create_local_inventory(plan.hub_count, plan.site_count, base_port))
+        inventory = create_local_inventory(plan.hub_count, plan.site_count, base_port, int(plan.has_relay))
+        provision_network(network_directory, inventory)
         for config_path in network_directory.glob("*/hub.toml") if plan.storage_cap_bytes else ():
             config_path.write_text(f'storage_cap = "{plan.storage_cap_bytes} B"\n{config_path.read_text()}')
-        with LocalNetwork(network_directory) as network, WorkerPool(network_directory, history) as workers:
-            scenario = _Scenario(plan, network, proxy, workers, history, display)
-            scenario.start_nodes()
-            scenario.start_agents()
-            scenario.inject_faults()
-            scenario.wait_for_convergence()
+        with LocalNetwork(network_directory) as network:
+            with WorkerPool(network_directory, history) as workers:
+                scenario = _Scenario(plan, network, proxy, workers, history, display)
+                scenario.start_nodes()
+                scenario.start_agents()
+                scenario.inject_faults()
+                scenario.wait_for_convergence()
+            if plan.has_relay:
+                publisher, *readers, relay = (network.nodes[site.name] for site in inventory.sites)
+                history.relay_transfer = run_relay_step(publisher, readers, relay)
     return history
 
 

@@ -40,6 +40,8 @@ class SiteConfig(msgspec.Struct, kw_only=True):
     proxy_url: str | None = None
     ca_bundle: str | None = None
     export_schemas: str | None = None
+    relay_listen: str | None = None
+    relay_rate_limit: Rate | None = None
 
 
 class NodeIdentity(msgspec.Struct, kw_only=True):
@@ -79,6 +81,14 @@ class NodeDirectory:
     @property
     def key_path(self) -> Path:
         return self.path / "tls.key"
+
+    @property
+    def relay_certificate_path(self) -> Path:
+        return self.path / "relay-tls.pem"
+
+    @property
+    def relay_key_path(self) -> Path:
+        return self.path / "relay-tls.key"
 
     @property
     def issuer_key_path(self) -> Path:

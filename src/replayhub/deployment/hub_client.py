@@ -1,10 +1,13 @@
-"""How a node's process reaches hubs: whom it trusts, through which proxy, and with which token."""
+"""How a node's process reaches hubs and relays: whom it trusts, through which proxy, and with which token."""
 
 import ssl
+from collections.abc import Callable
 from pathlib import Path
 
+from pyreqwest.exceptions import PyreqwestError
+
 from replayhub.config_files import read_text
-from replayhub.errors import ConfigurationError
+from replayhub.errors import ConfigurationError, InvalidRequestError
 from replayhub.transport.client import HttpsChannel, create_client
 from replayhub.transport.proxy_url import get_proxy_url, resolve_proxy_url
 
@@ -32,3 +35,10 @@ class HubDialer:
     def create_channel(self, url: str, token: str | None = None) -> HttpsChannel:
         """Without `token`, the channel uses the node's current one."""
         return HttpsChannel(self._clients[resolve_proxy_url(url, self._proxy_url)], url, lambda: token or self.token)
+
+    def create_relay_channel(self, url: str, certificate: str, get_ticket: Callable[[], str]) -> HttpsChannel:
+        """The channel has a client of its own, so it never sees the node's token, and no hub's channel trusts it."""
+        try:
+            return HttpsChannel(create_client(certificate, resolve_proxy_url(url, self._proxy_url)), url, get_ticket)
+        except (ValueError, PyreqwestError) as error:
+            raise InvalidRequestError(f"The certificate or the address of {url} is invalid: {error}.") from error

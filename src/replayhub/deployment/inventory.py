@@ -13,6 +13,12 @@ DEFAULT_BASE_PORT = 7400
 MIN_HUB_COUNT = 2
 
 
+def derive_listen_address(address: str) -> str:
+    host, port = parse_address(address)
+    is_loopback = host in {"localhost", "::1"} or host.startswith("127.")
+    return address if is_loopback else f"{'[::]' if ':' in host else '0.0.0.0'}:{port}"
+
+
 class NodeEntry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     name: Name
     address: str  # HOST:PORT, as others reach the node: sites and peers for a hub, agents for a site.
@@ -27,9 +33,7 @@ class NodeEntry(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         return f"https://{self.address}"
 
     def get_listen_address(self) -> str:
-        host, port = parse_address(self.address)
-        is_loopback = host in {"localhost", "::1"} or host.startswith("127.")
-        return self.listen or (self.address if is_loopback else f"{'[::]' if ':' in host else '0.0.0.0'}:{port}")
+        return self.listen or derive_listen_address(self.address)
 
 
 class HubEntry(NodeEntry, kw_only=True):
@@ -41,6 +45,12 @@ class HubEntry(NodeEntry, kw_only=True):
 
 class SiteEntry(NodeEntry, kw_only=True):
     preferred_hub: Name | None = None
+    relay_address: str | None = None  # HOST:PORT, as other sites reach its relay.
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.relay_address is not None:
+            validate_address(self.relay_address)
 
 
 class Inventory(msgspec.Struct):
@@ -51,7 +61,8 @@ class Inventory(msgspec.Struct):
         if len(self.hubs) < MIN_HUB_COUNT:
             raise ConfigurationError(f"A network needs at least {MIN_HUB_COUNT} hubs, one for each copy of a segment.")
         nodes = [*self.hubs, *self.sites]
-        for value, count in Counter([node.name for node in nodes] + [hub.address for hub in self.hubs]).items():
+        addresses = [hub.address for hub in self.hubs] + [site.relay_address for site in self.sites]
+        for value, count in Counter([node.name for node in nodes] + list(filter(None, addresses))).items():
             if count > 1:
                 raise ConfigurationError(f"The inventory uses {value!r} for {count} nodes. Make it unique.")
         for site in self.sites:
@@ -62,10 +73,15 @@ class Inventory(msgspec.Struct):
                 )
 
 
-def create_local_inventory(hub_count: int, site_count: int, base_port: int = DEFAULT_BASE_PORT) -> Inventory:
-    """Place `hub-1`... and then `site-1`... on consecutive loopback ports."""
-    addresses = (f"127.0.0.1:{base_port + index}" for index in range(hub_count + site_count))
-    return Inventory(
+def create_local_inventory(
+    hub_count: int, site_count: int, base_port: int = DEFAULT_BASE_PORT, relay_count: int = 0
+) -> Inventory:
+    """Place `hub-1`..., `site-1`... and then the relays of the last `relay_count` sites on consecutive local ports."""
+    addresses = (f"127.0.0.1:{base_port + index}" for index in range(hub_count + site_count + relay_count))
+    inventory = Inventory(
         hubs=[HubEntry(name=f"hub-{index + 1}", address=next(addresses)) for index in range(hub_count)],
         sites=[SiteEntry(name=f"site-{index + 1}", address=next(addresses)) for index in range(site_count)],
     )
+    for site in inventory.sites[site_count - relay_count :]:
+        site.relay_address = next(addresses)
+    return inventory

@@ -19,7 +19,7 @@ from replayhub.deployment.certificates import (
     issue_server_certificate,
 )
 from replayhub.deployment.config import NodeDirectory, NodeIdentity
-from replayhub.deployment.inventory import HubEntry, Inventory, SiteEntry
+from replayhub.deployment.inventory import HubEntry, Inventory, SiteEntry, derive_listen_address
 from replayhub.errors import ConfigurationError
 from replayhub.names import parse_address
 from replayhub.store.data_directory import initialize_data_directory
@@ -53,12 +53,14 @@ def provision_network(directory: Path, inventory: Inventory) -> None:
     tokens = {name: create_token() for name in roles}
     members = [hub.create_member() for hub in inventory.hubs]
     expiry_time = time.time() + TOKEN_LIFETIME_SECONDS
+    relay_addresses = {site.name: site.relay_address for site in inventory.sites}
     credentials = [
         Credential(
             name=name,
             role=role,
             token_hashes=(hash_token(tokens[name]),),
             expiry_time=None if role == "operator" else expiry_time,
+            relay_address=relay_addresses.get(name),
         )
         for name, role in roles.items()
     ]
@@ -119,7 +121,12 @@ def write_site_directory(
     _write_credentials(path, identity, token, network.ca_certificate, server)
     write_private_file(NodeDirectory(path).agent_token_hash_path, hash_token(kit.token))
     write_kit(NodeDirectory(path).agent_kit_path, kit)
-    config = {"listen": site.get_listen_address(), "preferred_hub": site.preferred_hub, **(config_keys or {})}
+    config = {
+        "listen": site.get_listen_address(),
+        "preferred_hub": site.preferred_hub,
+        "relay_listen": site.relay_address and derive_listen_address(site.relay_address),
+        **(config_keys or {}),
+    }
     write_private_file(path / "site.toml", tomli_w.dumps({key: value for key, value in config.items() if value}))
 
 

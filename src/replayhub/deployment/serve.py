@@ -34,6 +34,7 @@ from replayhub.deployment.hub_signer import IssuerSigner
 from replayhub.deployment.known_hubs import record_next_change
 from replayhub.deployment.malloc import configure_malloc
 from replayhub.deployment.ownership import Ownership
+from replayhub.deployment.relay_endpoint import RelayEndpoint
 from replayhub.deployment.schema_files import load_export_schemas
 from replayhub.errors import ConfigurationError, InvalidRequestError, ReplayHubError, StorageFullError
 from replayhub.hub.hub import Hub, HubOptions
@@ -109,6 +110,8 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
         download_bytes_per_second=config.download_rate_limit,
         prefetch_tasks=config.prefetch_tasks,
         export_schemas=export_schemas,
+        is_relay=config.relay_listen is not None,
+        relay_bytes_per_second=config.relay_rate_limit,
     )
     options = SiteOptions(identity.name, identity.network_id, hubs, directory.load_agent_token_hash(), **overrides)
 
@@ -121,7 +124,8 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
         dialer = HubDialer(read_text(directory.ca_path), token, config.proxy_url, ca_bundle)
     except ConfigurationError as error:
         raise ConfigurationError(f"{config_path}: {error}") from error
-    _NodeProcess(directory, dialer, rebuild=rebuild).run(create_site, listen or config.listen, SITE_TLS_THREAD_COUNT)
+    process = _NodeProcess(directory, dialer, rebuild=rebuild)
+    process.run(create_site, listen or config.listen, SITE_TLS_THREAD_COUNT, config.relay_listen)
 
 
 def _load_node(config_path: Path, config_type: type[C]) -> tuple[C, NodeDirectory, NodeIdentity]:
@@ -133,10 +137,12 @@ def _load_node(config_path: Path, config_type: type[C]) -> tuple[C, NodeDirector
     if (role == "hub") != (config_type is HubConfig):
         raise ConfigurationError(f"{identity.name} is a {role}. Run 'replayhub {role} serve' with its {role}.toml.")
     config = load_toml(config_path, config_type)
-    try:
-        parse_address(config.listen)
-    except InvalidRequestError as error:
-        raise ConfigurationError(f"{config_path}, key 'listen': {error}") from error
+    for key in ("listen", "relay_listen"):
+        try:
+            if (address := getattr(config, key, None)) is not None:
+                parse_address(address)
+        except InvalidRequestError as error:
+            raise ConfigurationError(f"{config_path}, key {key!r}: {error}") from error
     return config, directory, identity
 
 
@@ -181,8 +187,9 @@ class _NodeProcess:
         self._data = DataDirectory(directory.data_path, rebuild=rebuild)
         self._ownership = Ownership(directory.data_path, directory.load_identity())
         self._damaged_database = DamagedDatabase(directory.data_path, self._ownership.owner)
+        self._relay_endpoint: RelayEndpoint | None = None
 
-    def run(self, create_node: NodeFactory, listen: str, thread_count: int) -> None:
+    def run(self, create_node: NodeFactory, listen: str, thread_count: int, relay_listen: str | None = None) -> None:
         _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
         tls_paths = self._directory.certificate_path, self._directory.key_path
@@ -190,7 +197,11 @@ class _NodeProcess:
             _translate_disk_failures(self._data.path),
             contextlib.closing(self._data),
             contextlib.closing(Endpoint(*parse_address(listen), *tls_paths)) as endpoint,
+            contextlib.ExitStack() as stack,
         ):
+            if relay_listen:
+                relay_endpoint = RelayEndpoint(self._directory, relay_listen)
+                self._relay_endpoint = stack.enter_context(contextlib.closing(relay_endpoint))
             uvloop.run(self._serve_until_signal(create_node, endpoint, listen, thread_count))
 
     async def _serve_until_signal(
@@ -231,6 +242,7 @@ class _NodeProcess:
                         node.start_task(application.connections.enforce_limits(endpoint.port))
                         node.start_task(repeat_forever(functools.partial(record_next_change, node, self._directory)))
                         node.start_task(repeat_forever(renewer.check_credentials, renewal.CHECK_INTERVAL_SECONDS))
+                        self._start_relay(node, metrics)
                         node.start_task(unmap_free_blocks())
                         node.start_task(release_idle_contexts())
                         node.start_task(measure_loop_lag(metrics.loop_lag))
@@ -239,6 +251,11 @@ class _NodeProcess:
             except* DatabaseDamagedError as group:
                 path = self._quarantine_database()
                 logger.error("The catalog is damaged (%s). It was moved to %s.", group.exceptions[0], path)
+
+    def _start_relay(self, node: Hub | Site, metrics: NodeMetrics) -> None:
+        if self._relay_endpoint and isinstance(node, Site) and node.relay:
+            serve = functools.partial(self._relay_endpoint.serve_while_granted, node.relay, metrics)
+            node.start_task(repeat_forever(serve))
 
     async def _verify_owner(
         self, node: Hub | Site, metrics: NodeMetrics, endpoint: Endpoint, stop_requested: asyncio.Event
@@ -332,6 +349,7 @@ class _NodeProcess:
                 is_disk_stale=is_disk_stale,
                 run_blocking=run_in_thread,
                 create_channel=self._dialer.create_channel,
+                create_relay_channel=self._dialer.create_relay_channel,
                 signer=IssuerSigner(self._directory),
                 get_wall_time=time.time,
                 random=random.SystemRandom(),

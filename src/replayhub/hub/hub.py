@@ -44,6 +44,7 @@ from replayhub.hub.replication.upload import UploadReceiver
 from replayhub.hub.replication.upload_completion import UploadCompleter
 from replayhub.hub.retention import enforcer
 from replayhub.hub.sites.credential_requests import CredentialRequests
+from replayhub.hub.sites.relay_registry import RelayRegistry
 from replayhub.hub.sites.report_replication import ReportReplicator
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.hub.task_monitor import TaskMonitor
@@ -63,6 +64,7 @@ from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import access, admin, batch, quorum, recovery, replication, safety, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
+from replayhub.transport.messages.relay import AnnounceRelay, ListRelays
 from replayhub.transport.messages.retention import AcceptCapPrune, ConfirmCurrentCaps, PrepareCapPrune
 from replayhub.transport.send_scheduler import SendScheduler, refuse_when_late
 from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, Route, SegmentSource
@@ -99,6 +101,7 @@ class Hub(Node):
         self.authenticator = Authenticator(
             self.catalog.settings, environment.get_wall_time, accept_expired_tokens=options.accept_expired_tokens
         )
+        self.relays = RelayRegistry(self.catalog.settings)
         self.author = RecordWriter(environment, self.catalog, self.clock, self._check_writable)
         tie_breaker = ConflictResolver(self.catalog.settings, self.author, self.durable_files, self.links)
         self.auditor.break_tie = tie_breaker.prepare_replacement
@@ -181,6 +184,8 @@ class Hub(Node):
             PrepareCapPrune: Route(HUBS, self.retention.quorum.handle_prepare),
             AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
             replication.ReportCorruption: Route(HUBS + SITES, self.handle_corruption_report),
+            AnnounceRelay: Route(SITES, self.relays.handle_announce),
+            ListRelays: Route(SITES, self.relays.handle_list),
             replication.RegisterSite: Route(SITES, self.reports.handle_register),
             replication.StoreSiteReport: Route(SITES, self.reports.handle_store),
             replication.GetSiteReport: Route(SITES, self.reports.handle_get),
@@ -307,6 +312,7 @@ class Hub(Node):
             has_peer=self.sync.has_peer(),
             unreachable_hubs=self.links.list_unreachable_names(),
             is_drained=self.membership.is_drained(),
+            relay_version=self.relays.get_version(),
             time=self.environment.get_wall_time(),
             peer_unavailable_counts=self.unavailable_lists.get_peer_counts(),
             unavailable_count=self.replicas.index.count_missing(UNAVAILABLE, LOST),

@@ -53,7 +53,7 @@ class NodeMetrics:
 
     def record_exchange(self, exchange: Exchange) -> None:
         self._requests.labels(exchange.route, exchange.status).inc()
-        if exchange.route in {"upload", "second-copy", "download"}:
+        if exchange.route in {"upload", "second-copy", "download", "relay-download"}:
             self._bytes.labels(exchange.route).inc(exchange.streamed_bytes)
             if exchange.status < 400:
                 self._durations.labels(exchange.route).observe(time.monotonic() - exchange.start_time)

@@ -44,7 +44,10 @@ DESCRIPTIONS = {
     "download_backlog_bytes": "Stored size of the segments that the site has yet to download.",
     "prefetch_backlog_segments": "Segments that the site has queued for download.",
     "download_capacity_bytes_per_second": "The site's recent download rate while it was downloading.",
-    "downloaded_bytes_total": "Bytes that the site received from hubs.",
+    "downloaded_bytes_total": "Bytes that the site received from hubs and relays.",
+    "relay_received_bytes_total": "The part of downloaded_bytes_total that came from relays.",
+    "relay_sent_bytes_total": "Bytes that the site sent to other sites as a relay.",
+    "relay_link_up": "1 if the site's latest ping of the relay succeeded.",
     "agent_backlog_segments": "An upper bound on the agent's unlearned segments.",
     "agent_lag_seconds": "Age of the oldest segment that no pull of the agent has passed.",
     "agent_rejected_segments": "Segments that the agent has rejected.",
@@ -77,6 +80,7 @@ def generate_samples(status: HubStatus | SiteStatus, now: float) -> Iterator[Sam
             else:
                 yield Sample("download_lag_seconds", site.download_lag_seconds, site_labels)
     else:
+        yield from (Sample("relay_link_up", link.is_up, labels | {"peer": link.name}) for link in status.relay.links)
         for agent in status.agents:
             agent_labels = labels | {"agent": agent.name}
             yield Sample("agent_backlog_segments", agent.backlog_count, agent_labels)
@@ -133,4 +137,6 @@ def _get_site_values(site: SiteStatus) -> dict[str, float | None]:
         "prefetch_backlog_segments": site.prefetch_backlog_count,
         "download_capacity_bytes_per_second": site.download_bytes_per_second,
         "downloaded_bytes_total": site.downloaded_bytes,
+        "relay_received_bytes_total": site.relay.received_bytes,
+        "relay_sent_bytes_total": site.relay.sent_bytes if site.relay.is_enabled else None,
     }

@@ -66,6 +66,8 @@ class Environment:
     is_disk_stale: bool  # The data directory is empty, damaged or restored from a copy.
     run_blocking: BlockingRunner
     create_channel: Callable[[str], Channel]  # To the hub at a URL, with this node's token.
+    # To the relay at a URL, with the only CA to trust and a source of tickets. Raises InvalidRequestError.
+    create_relay_channel: Callable[[str, str, Callable[[], str]], Channel]
     signer: HubSigner
     get_wall_time: Callable[[], float]  # For display and for ordering by age. Never for safety (R3).
     random: random.Random

@@ -36,23 +36,30 @@ class SegmentFetcher:
         one returns True.
         """
         if not self._cache.is_ready(segment_id):
-            _, task = self._start_download(segment_id, priority, should_suspend)
+            _, task = self.start_download(segment_id, priority, should_suspend)
             if error := await asyncio.shield(task):
                 raise error
 
     def start_downloads(self, adds: Iterable[Add]) -> "dict[str, asyncio.Task[ReplayHubError | None]]":
         """Like `fetch_segment` for uncached segments, but return the shared tasks by ID. Do not cancel them."""
-        return {add.id: self._start_download(add.id, Priority.PULL, lambda: False)[1] for add in adds}
+        return {add.id: self.start_download(add.id, Priority.PULL, lambda: False)[1] for add in adds}
 
     async def join_download(self, segment_id: str) -> IncomingSegment | None:
         """Like `fetch_segment`, but return the transfer as soon as there is one. None means that the cache is ready."""
         if self._cache.is_ready(segment_id):
             return None
-        download, task = self._start_download(segment_id, Priority.PULL, lambda: False)
+        download, task = self.start_download(segment_id, Priority.PULL, lambda: False)
         await download.changed.wait_until(lambda: download.incoming or task.done())
         if task.done() and (error := task.result()):
             raise error
         return download.incoming
+
+    def count_large_downloads(self) -> int:
+        """Count the running downloads that are not batched. One whose task has yet to start has no size."""
+        return sum(not 0 < download.size <= MAX_BATCHED_SEGMENT_BYTES for download, _ in self._downloads.values())
+
+    def find_download(self, segment_id: str) -> SegmentDownload | None:
+        return self._downloads[segment_id][0] if segment_id in self._downloads else None
 
     def get_progress(self) -> dict[str, int]:
         """Return the bytes that each running download into the cache has received, without repeated ones."""
@@ -67,7 +74,7 @@ class SegmentFetcher:
         """Download a segment to `destination`. The transfer is not shared, and needs no space in the cache."""
         await self._downloader.run_download(SegmentDownload(segment_id, destination, Priority.RESTORATION), size)
 
-    def _start_download(
+    def start_download(
         self, segment_id: str, priority: Priority, should_suspend: Callable[[], bool]
     ) -> tuple[SegmentDownload, "asyncio.Task[ReplayHubError | None]"]:
         if segment_id not in self._downloads:

@@ -23,12 +23,13 @@ from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.meters import DownloadMeter
 from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
+from replayhub.node.relay_links import RelayLink
 from replayhub.node.transfer_driver import TransferDriver, classify_error
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
-from replayhub.transfer.events import Direction, Priority, Version
-from replayhub.transfer.flow_control import BLOCK_BYTES, MAX_ROUTE_BYTES
+from replayhub.transfer.events import Direction, Failure, Priority, Version
+from replayhub.transfer.flow_control import BLOCK_BYTES, MAX_ROUTE_BYTES, REFUSAL_SECONDS, Route
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.service import Download
 
@@ -70,6 +71,7 @@ class SegmentDownload:
     incoming: IncomingSegment | None = None  # The file that was written last.
     changed: Signal = field(default_factory=Signal)
     links: dict[str, HubLink] = field(default_factory=dict)
+    relays: dict[str, RelayLink] = field(default_factory=dict)
     errors: dict[str, ReplayHubError] = field(default_factory=dict)  # The latest of each hub.
     steps: deque[tuple[events.Instruction, bytes] | Exception] = field(default_factory=deque)  # Executed in order.
     range_tasks: dict[int, "asyncio.Task[None]"] = field(default_factory=dict)
@@ -105,6 +107,8 @@ class RangeDownloader:
         self.planner = self._driver.planner
         self.rate_limiter: RateLimiter | None = None
         self.downloaded_bytes = 0
+        self.relayed_bytes = 0  # The part of `downloaded_bytes` that came from relays, in complete ranges.
+        self.list_relays: Callable[[str], list[RelayLink]] = lambda _segment_id: []
         self.meter = DownloadMeter()
         self._throughput = throughput
         self._list_sources = list_sources
@@ -125,6 +129,14 @@ class RangeDownloader:
         self.downloaded_bytes += byte_count
         if self.rate_limiter:
             await self.rate_limiter.consume(byte_count)
+
+    def set_relay_health(self, name: str, is_reachable: bool) -> None:
+        """Spare the planner a timeout, or its probes. A relay that has sent damaged bytes stays suspect."""
+        route = self.planner.links[Direction.DOWNLOAD].routes.setdefault(name, Route(name))
+        if not is_reachable:
+            route.mark_suspect(get_time())
+        elif get_time() >= route.penalty_end_time:
+            route.clear_suspicion()
 
     def raise_priority(self, download: SegmentDownload, priority: Priority) -> None:
         if priority < download.priority:
@@ -152,6 +164,7 @@ class RangeDownloader:
 
     async def _download_ranges(self, download: SegmentDownload) -> None:
         hubs = tuple(events.Peer(link.name, link.round_trip_seconds) for link in download.links.values())
+        download.relays = {link.name: link for link in self.list_relays(download.id)}
         transfer = events.AddTransfer(
             download,
             download.id,
@@ -159,6 +172,7 @@ class RangeDownloader:
             download.size,
             download.priority,
             hubs,
+            tuple(link.create_peer() for link in download.relays.values()),
             standby_names=self._list_standby_names(download.id),
         )
         async with contextlib.AsyncExitStack() as resources:
@@ -231,7 +245,10 @@ class RangeDownloader:
                 download.accepted_bytes += stop - start
                 download.add_step((instruction, b"".join(buffer.chunks)[start - buffer.start : stop - buffer.start]))
             case events.ReportCorruption(key=SegmentDownload() as download, peer=peer):
-                self._report_damage(download, download.links[peer])
+                if peer in download.relays:
+                    logger.warning("Relay %s sent damaged bytes for segment %s, and is avoided.", peer, download.id)
+                else:
+                    self._report_damage(download, download.links[peer])
             case (
                 events.VerifyFile(key=SegmentDownload() as download)
                 | events.EndTransfer(key=SegmentDownload() as download)
@@ -267,24 +284,50 @@ class RangeDownloader:
             download.errors[link.name] = error
 
     async def _fetch_range(self, download: SegmentDownload, request: events.SendRequest, part: events.Range) -> None:
-        link, start_time, version = download.links[request.peer], get_time(), None
+        start_time = get_time()
         # A slow disk must not let received ranges accumulate in memory.
         await download.changed.wait_until(lambda: _count_queued_bytes(download) < MAX_ROUTE_BYTES)
         wait_seconds = get_time() - start_time
         try:
-            with self._record_error(download, link):
-                version = await self._receive_range(download, link, request, part)
+            receive_range = self._receive_from_relay if request.peer in download.relays else self._receive_from_hub
+            result = await receive_range(download, request, part)
         except Exception as error:  # The download's own task raises it, and cancels this range.
             download.add_step(error)
             return
         if part.id not in self._range_owners:  # The client turned a cancellation into a result.
             return
-        if version:
+        if isinstance(result, Version):
             wait_seconds += download.buffers[part.id].wait_seconds
-            self._driver.submit_events(events.RangeCompleted(part.id, version, wait_seconds))
+            self._driver.submit_events(events.RangeCompleted(part.id, result, wait_seconds))
         else:
-            self._driver.submit_events(events.RangeFailed(part.id, classify_error(download.errors[link.name])))
+            self._driver.submit_events(events.RangeFailed(part.id, result))
         self._forget_range(part.id)
+
+    async def _receive_from_hub(
+        self, download: SegmentDownload, request: events.SendRequest, part: events.Range
+    ) -> Version | Failure:
+        with self._record_error(download, link := download.links[request.peer]):
+            return await self._receive_range(download, link, request, part)
+        return classify_error(download.errors[link.name])
+
+    async def _receive_from_relay(
+        self, download: SegmentDownload, request: events.SendRequest, part: events.Range
+    ) -> Version | Failure:
+        """Nothing that a relay says is believed: no size but the expected one, no prune, and no ignored `Range`."""
+        channel, buffer = download.relays[request.peer].channel, download.buffers[part.id]
+        try:
+            async with channel.get_segment(download.id, part.start, part.stop, priority=request.priority) as response:
+                if response.size != download.size or response.is_range_ignored:
+                    return Failure.PERMANENT
+                buffer.wait_seconds = min(REFUSAL_SECONDS, response.wait_seconds)
+                await self._fill_buffer(download, next(iter(download.links.values())), response, part, buffer)
+        except ReplayHubError as error:
+            logger.debug("Relay %s sent no range of segment %s: %.500s", request.peer, download.id, error)
+            return classify_error(error)
+        if buffer.byte_count != min(part.stop, response.size) - part.start:
+            return Failure.INTERRUPTED
+        self.relayed_bytes += buffer.byte_count
+        return _get_version(response)
 
     @contextlib.asynccontextmanager
     async def _open_range(
@@ -319,20 +362,12 @@ class RangeDownloader:
             buffer = download.buffers[part.id] = partial
         remainder = part._replace(start=part.start + buffer.byte_count)
         try:
-            async with (
-                self._open_range(download, link, request, remainder) as response,
-                contextlib.aclosing(self._meter_chunks(download, link, response, buffer)) as chunks,
-            ):
+            async with self._open_range(download, link, request, remainder) as response:
                 if buffer.version not in (None, version := _get_version(response)):
                     raise UnreachableError(f"Hub {link.name} cannot resume a block of another stored file.")
-                buffer.version, buffer.is_interrupted = version, isinstance(link, HubLink)
+                buffer.version, buffer.is_interrupted = version, True
                 buffer.wait_seconds = response.wait_seconds
-                self.planner.record_progress(part.id, version, buffer.byte_count)
-                async for chunk in chunks:
-                    buffer.chunks.append(chunk)
-                    if part.start + buffer.byte_count > min(part.stop, response.size):
-                        break
-                    self.planner.record_progress(part.id, version, buffer.byte_count)
+                await self._fill_buffer(download, link, response, part, buffer)
                 buffer.is_interrupted = False
         except RangeNotSatisfiableError:  # This hub's file is shorter. Its first byte comes with the version.
             async with link.channel.get_segment(download.id, 0, 1) as response:
@@ -340,6 +375,17 @@ class RangeDownloader:
         if buffer.byte_count != (expected_bytes := max(0, min(part.stop, response.size) - part.start)):
             raise UnreachableError(f"Hub {link.name} sent {buffer.byte_count} bytes of a range of {expected_bytes}.")
         return _get_version(response)
+
+    async def _fill_buffer(
+        self, download: SegmentDownload, link: HubLink, response: Download, part: events.Range, buffer: _RangeBuffer
+    ) -> None:
+        self.planner.record_progress(part.id, version := _get_version(response), buffer.byte_count)
+        async with contextlib.aclosing(self._meter_chunks(download, link, response, buffer)) as chunks:
+            async for chunk in chunks:
+                buffer.chunks.append(chunk)
+                if part.start + buffer.byte_count > min(part.stop, response.size):
+                    break
+                self.planner.record_progress(part.id, version, buffer.byte_count)
 
     async def _download_whole_file(self, download: SegmentDownload, link: HubLink) -> None:
         """Behind a proxy that ignores `Range`, nothing can be resumed, so nothing is suspended or hedged either."""

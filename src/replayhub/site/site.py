@@ -1,6 +1,7 @@
 """Assembles a site node from its parts, and states what agents may call."""
 
 import contextlib
+import math
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -46,6 +47,10 @@ from replayhub.site.outbox.upload_policy import Egress
 from replayhub.site.outbox.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
 from replayhub.site.recovery.cursor_merge import CursorMerger
 from replayhub.site.recovery.procedure import SiteRecovery, is_registered
+from replayhub.site.relay.announcer import RelayAnnouncer
+from replayhub.site.relay.discovery import RelayDiscovery
+from replayhub.site.relay.service import RelayService
+from replayhub.site.relay.stored_files import StoredFiles
 from replayhub.site.reports import reporter
 from replayhub.store.decoding_cache import DecodingCache
 from replayhub.store.volume import Chunk
@@ -73,11 +78,14 @@ class SiteOptions:
     download_bytes_per_second: float | None = None
     prefetch_tasks: Sequence[str] | None = None
     export_schemas: TaskColumns | None = None  # If set, no publication leaves the site that they do not allow.
+    is_relay: bool = False  # The hospital agrees to relay. The operator must also grant a `relay_address`.
+    relay_bytes_per_second: float | None = None
 
 
 class Site(Node):
     verifier_type = SegmentVerifier
     cache_type = DecodingCache
+    cache: DecodingCache
 
     def __init__(self, environment: Environment, options: SiteOptions) -> None:
         super().__init__(environment, options.name, options.initial_hubs)
@@ -131,7 +139,20 @@ class Site(Node):
         self._segment_reads = SegmentReads(self, self.read_pool, self.fetch_pool)
         if options.download_bytes_per_second:
             self.downloader.set_rate_limit(options.download_bytes_per_second)
+        self.relay_discovery = RelayDiscovery(
+            self.name, environment, self.catalog, self.links, self.mirror, self.downloader.set_relay_health
+        )
+        self.downloader.list_relays = self.relay_discovery.list_relays
+        self.relay = self._create_relay() if options.is_relay else None
         self.routes = self._create_routes()
+
+    def _create_relay(self) -> RelayService:
+        environment, uploader, rate = self.environment, self.uploader, self.options.relay_bytes_per_second
+        announcer = RelayAnnouncer(environment, self.links, self.mirror, rate)
+        files = StoredFiles(
+            self.name, environment, self.catalog, self.cache, self.fetcher, lambda: uploader.has_slow_upload(math.inf)
+        )
+        return RelayService(environment, self.catalog, announcer, files, self.check_ready, uploader.is_uploading)
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
         sampler = SegmentSampler(self.catalog, self.group_index)
@@ -202,6 +223,8 @@ class Site(Node):
                 monitor.REPORT_INTERVAL_SECONDS,
             ),
             self.egress.release_held_entries(),
+            repeat_forever(self.relay_discovery.refresh_links),
+            *(self.relay.list_background_work(self.mirror.rank_hubs) if self.relay else ()),
             repeat_forever(self.group_index.index_ahead),
             repeat_forever(lambda: self._leases.release_on_rollback(self.links.changed)),
             repeat_forever(self.prefetcher.queue_new_segments),
@@ -370,7 +393,18 @@ class Site(Node):
             mirror_error=self.reporter.get_mirror_error(),
             storage_faults=self.durable_files.list_faults("data/segments") + self.cache.files.list_faults("data/cache"),
             downloaded_bytes=self.downloader.downloaded_bytes,
+            relay=self._get_relay_status(),
             agents=[self._get_agent_status(cursor) for _, cursor in sorted(self.cursors.by_agent.items())],
+        )
+
+    def _get_relay_status(self) -> status.RelayStatus:
+        listener = self.relay.announcer.listener if self.relay else None
+        return status.RelayStatus(
+            is_enabled=self.options.is_relay,
+            address=listener.address if listener else None,
+            sent_bytes=self.relay.sent_bytes if self.relay else 0,
+            received_bytes=self.downloader.relayed_bytes,
+            links=self.relay_discovery.list_link_statuses(),
         )
 
     def _get_agent_status(self, cursor: Cursor) -> status.AgentStatus:

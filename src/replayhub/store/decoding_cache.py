@@ -1,7 +1,7 @@
 """The cache of a site. It decodes each download once, so that all agents can map the segment's file."""
 
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.blocks import BLOCK_BYTES
@@ -12,6 +12,8 @@ from replayhub.store.small_segments import VerifiedFile, get_decoded_size, verif
 
 
 class DecodingCache(SegmentCache):
+    on_decoded: Callable[[IncomingSegment], None] | None = None  # Gets a compressed file just before its deletion.
+
     @contextlib.asynccontextmanager
     async def create_incoming(self, segment_id: str, size: int, segment_size: int) -> AsyncIterator[IncomingSegment]:
         """Fail before the download of a compressed file, unless the decoded segment fits beside it."""
@@ -46,3 +48,5 @@ class DecodingCache(SegmentCache):
                 ):
                     await decoded.receive(decoded_chunks)
             await super().insert(decoded)
+            if self.on_decoded:
+                self.on_decoded(incoming)

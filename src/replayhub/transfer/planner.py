@@ -422,7 +422,8 @@ class Planner:
                     # The last blocks are assigned last, so a download rarely requests them again.
                     last_blocks = blocks & ~create_mask(max(0, blocks.bit_length() * BLOCK_BYTES - int(max_bytes)))
                     route.record_probe(self._now)
-                    run = select_first_run(last_blocks or blocks, max_bytes)
+                    # But a relay gets them last too, and a probe that ends with its transfer proves nothing.
+                    run = select_first_run((route in transfer.hubs and last_blocks) or blocks, max_bytes)
                     self._start_attempt(transfer, route, run, is_probe=True)
                     return
 

@@ -61,7 +61,15 @@ class CredentialRequests:
             trusted_report_time=get_trusted_report_time(trusted) if trusted else None,
         )
         epoch = self._author.resolve_version(Credential, request.name, request.version)
-        credential = Credential(name=request.name, role="site", token_hashes=(), epoch=epoch, invitation=invitation)
+        relay_address = request.relay_address or (existing.relay_address if existing else None)
+        credential = Credential(
+            name=request.name,
+            role="site",
+            token_hashes=(),
+            epoch=epoch,
+            invitation=invitation,
+            relay_address=None if request.should_remove_relay else relay_address,
+        )
         await self._author.publish_settings([credential], principal.name, request.reason)
         return invitation.expiry_time
 

@@ -60,6 +60,12 @@ class CatalogMirror:
 
         return sorted(self._node.links.list_reachable(), key=get_rank)
 
+    def get_home_name(self) -> str | None:
+        """Return the preferred hub, also while it is down, or else the best one. Sites with one home share relays."""
+        if any(link.name == self._preferred_hub for link in self._node.links):
+            return self._preferred_hub
+        return next((link.name for link in self.rank_hubs()), None)
+
     async def maintain_link(self, link: HubLink) -> None:
         is_saturated = self._node.throughput.is_saturated
         await self._node.follower.follow_hub(link, self._poll_hub, is_saturated, self._get_back_off_seconds)

@@ -66,6 +66,9 @@ class Uploader:
         max_start_time = min(max_start_time, get_time() - SLOW_TRANSFER_SECONDS)
         return any(time < max_start_time and key not in self._arriving_ids for key, time in self._start_times.items())
 
+    def is_uploading(self) -> bool:
+        return bool(self._active_ids)
+
     def has_usable_hub(self) -> bool:
         return bool(self._list_hubs())
 

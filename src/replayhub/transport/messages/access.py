@@ -7,7 +7,7 @@ import msgspec
 from replayhub.catalog.settings import AccessState, HubMember
 from replayhub.catalog.vectors import Heads
 from replayhub.names import Name
-from replayhub.transport.messages.base import DEFAULT_REASON, Count, Empty, Reason, Request
+from replayhub.transport.messages.base import DEFAULT_REASON, Address, Count, Empty, Reason, Request
 
 MAX_INVITATION_SECONDS = 30 * 86_400.0
 
@@ -24,6 +24,8 @@ class InviteSite(Request[float]):
     reason: Reason = DEFAULT_REASON
     version: Count | None = None  # From `Settings.create_change_version`. By default, the hub creates it.
     should_keep_cursors: bool = False  # No replaced token has leaked, so the site's stored report stays valid.
+    relay_address: Address | None = None  # None keeps the one of the site's present credential.
+    should_remove_relay: bool = False
 
 
 class JoinSite(Request[list[HubMember]]):

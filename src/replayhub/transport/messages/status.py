@@ -23,7 +23,7 @@ NodeState = Literal["starting", "recovering", "ready", "leaving", "drained"]
 
 
 class LinkStatus(msgspec.Struct):
-    """One node's view of a hub."""
+    """One node's view of a hub or a relay."""
 
     name: Name
     url: str
@@ -83,15 +83,26 @@ class OutboxFaults(msgspec.Struct, frozen=True):
     stall_reason: str | None = None  # Why a segment with an intact file is persistently not saved.
 
 
+class RelayStatus(msgspec.Struct, omit_defaults=True):
+    """A site's use of relays, and its own service as one. The bytes are those of the present process."""
+
+    is_enabled: bool = False  # Its site.toml has `relay_listen`.
+    address: str | None = None  # Set while it serves, which needs the operator's grant too.
+    sent_bytes: int = 0
+    received_bytes: int = 0  # The part of `downloaded_bytes` that came from relays.
+    links: Annotated[list[LinkStatus], msgspec.Meta(max_length=MAX_LINK_COUNT)] = []  # To the relays of its group.
+
+
 class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     outbox_count: int
     outbox_bytes: int
     oldest_queued_time: Timestamp | None
     prefetch_backlog_count: int
-    downloaded_bytes: int  # Received from hubs by this process, abandoned transfers included.
+    downloaded_bytes: int  # Received from hubs and relays by this process, abandoned transfers included.
     agents: Annotated[list[AgentStatus], msgspec.Meta(max_length=MAX_AGENT_COUNT)]
     held_count: int = 0  # Outbox entries that a schema keeps from being uploaded.
     outbox_faults: OutboxFaults = OutboxFaults()
+    relay: RelayStatus = msgspec.field(default_factory=RelayStatus)
     outbox_capacity_bytes: int | None = None
     download_bytes_per_second: float | None = None  # While downloading. None until that has been measured.
     mirror_error: str | None = None  # Why a reachable hub lacks the site's latest cursors.

@@ -36,6 +36,7 @@ class HubState(msgspec.Struct, frozen=True):
     is_salvaging: bool = False  # R12: its damaged catalog may hold records that it has yet to offer.
     unreachable_hubs: list[str] = []
     is_joining: bool = False  # It was added, and is in the first recovery of its first disk.
+    relay_version: Count = 0  # Changes with the relays that it lists, and is 0 without any.
 
     @property
     def may_have_lost_records(self) -> bool:

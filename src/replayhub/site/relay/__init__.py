@@ -1,0 +1,1 @@
+"""Relays: finding those of a site's group, and serving as one."""
