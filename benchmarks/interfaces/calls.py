@@ -27,11 +27,26 @@ from replayhub.transport.messages.base import SEGMENTS_PATH
 T = TypeVar("T")
 
 
-class CallTimer:
+class Timer:
+    def __init__(self) -> None:
+        self.milliseconds: Figures = {}
+
+    def _time_command(self, name: str, *arguments: str | Path) -> bytes:
+        command = [sys.executable, "-m", "replayhub", name, *arguments]
+        return self._time_call(f"CLI {name}", lambda: subprocess.check_output(command))
+
+    def _time_call(self, name: str, function: Callable[[], T]) -> T:
+        start_time = time.monotonic()
+        result = function()
+        self.milliseconds[name] = 1000 * (time.monotonic() - start_time)
+        return result
+
+
+class CallTimer(Timer):
     """Publishes at site-1 and pulls at site-2."""
 
     def __init__(self, network: ScaleNetwork) -> None:
-        self.milliseconds: Figures = {}
+        super().__init__()
         self._network = network
         self._admin_kit = network.directory / ADMIN_KIT_NAME
         self._source, self._target = (site.directory for site in network.list_nodes("site"))
@@ -108,13 +123,3 @@ class CallTimer:
 
     def _open_agent(self, kit_path: Path) -> Agent:
         return self._time_call("Agent()", lambda: Agent(f"agent-{secrets.token_hex(4)}", kit_path, start="now"))
-
-    def _time_command(self, name: str, *arguments: str | Path) -> bytes:
-        command = [sys.executable, "-m", "replayhub", name, *arguments]
-        return self._time_call(f"CLI {name}", lambda: subprocess.check_output(command))
-
-    def _time_call(self, name: str, function: Callable[[], T]) -> T:
-        start_time = time.monotonic()
-        result = function()
-        self.milliseconds[name] = 1000 * (time.monotonic() - start_time)
-        return result
