@@ -180,3 +180,17 @@ def test_skip_after_a_timed_pull_keeps_the_running_download(world, save_segment,
     downlink.bytes_per_second, downlink.idle_time = 10**6, 0
     world.advance_time(120)
     assert get_sorted_ids(agent.pull()) == (sorted([first_id, second_id]) if keep_newest else [])
+
+
+@pytest.mark.parametrize(("idle_pull_count", "expected_tasks"), [(0, {"liver"}), (1, {"liver", "spleen"})])
+def test_group_supplies_its_backlog_from_its_second_pull_without_an_arrival(
+    world, save_segment, idle_pull_count, expected_tasks
+):
+    agent = world.open_agent()
+    assert not list(agent.pull(order="newest"))
+    for tasks in [["spleen"] * 6, *[["liver"] * 2] * (1 + idle_pull_count)]:
+        for task in tasks:
+            save_segment(task)
+        world.advance_time(5)
+        segments = list(agent.pull(2, order="newest"))
+    assert {segment.task for segment in segments} == expected_tasks

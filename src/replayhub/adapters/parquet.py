@@ -41,7 +41,9 @@ class ParquetWriter:
             columns | {name: pyarrow.repeat(value, entry.row_count) for name, value in provenance.items()}
         )
         stream = pyarrow.BufferOutputStream()
-        pyarrow.parquet.write_table(table, stream, compression="zstd", use_dictionary=list(provenance))
+        # Parquet widens small integers to 32 bits unless they are in a dictionary. Statistics serve filters on scalars.
+        scalar_names = [field.name for field in table.schema if not pyarrow.types.is_nested(field.type)]
+        pyarrow.parquet.write_table(table, stream, compression="zstd", write_statistics=scalar_names)
         path = self._get_path(entry)
         if entry.task not in self._prepared_tasks:
             path.parent.mkdir(exist_ok=True)

@@ -82,6 +82,9 @@ class PullScan:
         self._listed: BitMap64 = catalog.add_positions.copy()
         self._arrived = self._listed - previous._listed if previous else self._listed  # Since the previous pull.
         self._active_groups: set[tuple[str, str]] = set()  # The tasks and sites of the examined arrivals.
+        # One pull without an arrival may be jitter. A first pull counts the whole history as arrivals.
+        self._earlier_groups = previous._active_groups if previous and not previous._is_first else set()
+        self._is_first: bool = previous is None
         self._unexamined = self._listed - cursor.delivered.get_covered(pull_filter)
         if previous and previous._lost_conditions == self._lost_conditions:
             self.lost = (previous.lost & self._unexamined) - prefetcher.fetched_positions
@@ -170,16 +173,17 @@ class PullScan:
         return True
 
     def _split_superseded(self, items: list[Candidate]) -> tuple[list[Candidate], list[Candidate]]:
-        """In newest order, a group with arrivals since the previous pull supplies its earlier segments last.
+        """In newest order, a group with arrivals for this or the previous pull supplies its earlier segments last.
 
         Otherwise a group with few arrivals would fill its share with stale segments while others have fresh ones.
         """
         tiers: tuple[list[Candidate], list[Candidate]] = [], []
         for item in items:
             group, is_fresh = (item.add.task, item.add.site), item.selected_position in self._arrived
-            if is_fresh and self._is_newest_first:
+            if is_fresh:
                 self._active_groups.add(group)
-            tiers[not is_fresh and group in self._active_groups].append(item)
+            is_active = group in self._active_groups or group in self._earlier_groups
+            tiers[self._is_newest_first and is_active and not is_fresh].append(item)
         return tiers
 
     def _take_newest(self, positions: BitMap64) -> BitMap64:
