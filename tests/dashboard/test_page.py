@@ -13,6 +13,7 @@ import urllib3
 from replayhub.dashboard.overview import create_overview
 from replayhub.errors import UnavailableError
 from replayhub.names import MAX_NAME_LENGTH
+from replayhub.transport.messages.status import LinkStatus, RelayStatus
 from tests.dashboard.statuses import create_network_status
 from tests.harness import publish_saved, pull_segments
 
@@ -80,7 +81,7 @@ def test_large_network_fits_and_shows_its_worst_sites_first(page, serve_document
     open_status(page, serve_documents, lambda: status)
 
     expect(page.locator("#lag-grid button")).to_have_count(200)
-    expect(page.locator("#hubs .hub")).to_have_count(24)
+    expect(page.locator("#hubs .card")).to_have_count(24)
     expect(page.locator("#problems li").first).to_have_text(status.problems[0])
     assert page.locator("#sites td:first-child").all_text_contents()[:4] == ["site-151", "site-9", "site-71", "site-2"]
     assert page.evaluate("document.documentElement.scrollHeight") < 2 * page.viewport_size["height"]
@@ -90,6 +91,21 @@ def test_large_network_fits_and_shows_its_worst_sites_first(page, serve_document
     page.fill("#filter", "site-151")
     expect(page.locator("#sites tbody tr")).to_have_text([re.compile("site-151ready15 min")])
     expect(page.locator("#agents tbody tr")).to_have_count(4)
+
+
+def test_relays_show_who_reaches_them(page, serve_documents):
+    status = create_network_status(2, 5)
+    *relays, ungranted, client = status.sites
+    for relay in relays:
+        relay.relay = RelayStatus(is_enabled=True, address=f"{relay.name}:7401", sent_bytes=3000)
+    ungranted.relay, status.silent_sites = RelayStatus(is_enabled=True), {"site-3": 20}
+    links = [LinkStatus(relay.name, "", relay.name == "site-1", None) for relay in relays]
+    client.relay, client.downloaded_bytes = RelayStatus(received_bytes=3000, links=links), 4000
+    open_status(page, serve_documents, lambda: status)
+
+    expect(page.locator("#relays .badge")).to_have_text(["unreachable", "silent", "unused", "ready"])
+    expect(page.locator("#relays .card").last).to_contain_text("3 kB sent · reached by 1 of 1 site")
+    expect(page.locator("#relay-note")).to_contain_text("75%")
 
 
 def test_page_without_current_data_does_not_look_healthy(page, serve_documents):

@@ -1,6 +1,7 @@
 """Selects what the page shows of a network's status. It names each field, so that no credential can be included."""
 
 import itertools
+from collections import Counter
 from collections.abc import Iterator
 
 from replayhub.client.health import NetworkStatus
@@ -25,6 +26,9 @@ def create_overview(status: NetworkStatus, max_lag_seconds: float) -> Fields:
         "is_counting_copies": not status.hubs or any(hub.is_counting_copies for hub in status.hubs),
         "hubs": hubs,
         "sites": list(_describe_sites(status)),
+        "relays": list(_describe_relays(status)),
+        "relayed_bytes": sum(site.relay.received_bytes for site in status.sites),
+        "downloaded_bytes": sum(site.downloaded_bytes for site in status.sites),
         "agents": list(_describe_agents(status)),
         "rejections": list(itertools.islice(_describe_rejections(status), MAX_REJECTION_COUNT)),
     }
@@ -59,6 +63,22 @@ def _describe_sites(status: NetworkStatus) -> Iterator[Fields]:
     for name, report_time in status.site_report_times.items():
         if report_time is None:
             yield {"name": name, "state": "suspended" if name in status.suspended_sites else "unknown"}
+
+
+def _describe_relays(status: NetworkStatus) -> Iterator[Fields]:
+    links = [link for site in status.sites if site.name not in status.silent_sites for link in site.relay.links]
+    link_counts, up_counts = Counter(link.name for link in links), Counter(link.name for link in links if link.is_up)
+    for site in (site for site in status.sites if site.relay.is_enabled):
+        is_blocked = link_counts[site.name] and not up_counts[site.name]
+        state = "unused" if site.relay.address is None else "unreachable" if is_blocked else "ready"
+        yield {
+            "name": site.name,
+            "state": "silent" if site.name in status.silent_sites else state,
+            "address": site.relay.address,
+            "sent_bytes": site.relay.sent_bytes,
+            "site_count": link_counts[site.name],
+            "reaching_site_count": up_counts[site.name],
+        }
 
 
 def _describe_agents(status: NetworkStatus) -> Iterator[Fields]:

@@ -9,7 +9,7 @@ import {
 const WARNING_LAG_SECONDS = 30;
 const MAX_LABELLED_SITE_COUNT = 12;
 const LEVEL_RANKS = { bad: 0, warning: 1, neutral: 2, good: 3 };
-const STATE_LEVELS = { ready: "good", suspended: "neutral", drained: "neutral", unreachable: "bad", silent: "bad" };
+const STATE_LEVELS = { ready: "good", suspended: "neutral", drained: "neutral", unused: "neutral", unreachable: "bad", silent: "bad" };
 const SOURCES = {
   status: { render: renderStatus, showError: showStatusError, intervalSeconds: 2, timeoutSeconds: 30 },
   traffic: { render: renderTraffic, intervalSeconds: 5, timeoutSeconds: 30 },
@@ -61,6 +61,7 @@ function renderStatus(status) {
   renderSummary(status);
   renderLagGrid(status);
   replaceContent("hubs", ...status.hubs.toSorted(compareNames).map(createHubCard));
+  renderRelays(status);
   renderSites(status);
   renderAgents(status);
 }
@@ -118,10 +119,27 @@ function renderLagGrid(status) {
   replaceContent("lag-grid", ...status.sites.toSorted(compareNames).map(createCell));
 }
 
+function createCard(node, tooltip) {
+  const title = createElement("div", "", createElement("strong", "", node.name), createBadge(node));
+  return Object.assign(createElement("div", `card ${getStateLevel(node)}`, title), { title: tooltip ?? node.name });
+}
+
+function renderRelays(status) {
+  const createRelayCard = (relay) => {
+    const card = createCard(relay, relay.address);
+    const facts = `${formatSize(relay.sent_bytes)} sent · reached by ${relay.reaching_site_count} of ${formatCount(relay.site_count, "site")}`;
+    card.append(createNote(relay.address ? facts : "The operator has given it no relay_address."));
+    return card;
+  };
+  const relays = status.relays.toSorted((first, second) => LEVEL_RANKS[getStateLevel(first)] - LEVEL_RANKS[getStateLevel(second)] || compareNames(first, second));
+  const percentage = Math.round((100 * status.relayed_bytes) / status.downloaded_bytes || 0);
+  getElement("relay-section").hidden = !relays.length;
+  getElement("relay-note").textContent = `carried ${percentage}% of what the sites have downloaded since they started`;
+  replaceContent("relays", ...relays.map(createRelayCard));
+}
+
 function createHubCard(hub) {
-  const title = createElement("div", "", createElement("strong", "", hub.name), createBadge(hub));
-  const card = createElement("div", `hub ${getStateLevel(hub)}`, title);
-  card.title = hub.error ?? hub.name;
+  const card = createCard(hub, hub.error);
   if (hub.state === "unreachable") {
     card.append(createNote(hub.error));
     return card;
