@@ -47,15 +47,28 @@ def check_no_loss(history):
 
 
 def check_listings_grow(history):
-    """P3, R12: a node's listing loses a segment only by a prune, even across a wipe or a restore."""
+    """P3, R12: a node's listing loses a segment only by a prune, even across a wipe or a restore, apart from Q3."""
     request_times, cap_pruned_ids = history.get_first_times("prune_request"), history.cap_pruned_ids
     listed_times = defaultdict(dict)
     for listing in history.select_events("listing", "final_listing"):
         times = listed_times[listing.node]
         for segment_id in times.keys() - listing.ids - cap_pruned_ids:
-            if times[segment_id] < listing.start_time and request_times.get(segment_id, math.inf) > listing.end_time:
+            is_due = (
+                times[segment_id] < listing.start_time and request_times.get(segment_id, math.inf) > listing.end_time
+            )
+            if is_due and not _is_only_on_absent_hubs(history, listing, segment_id, listed_times):
                 yield f"{listing.node} no longer listed {segment_id} at {listing.end_time}."
         times.update(dict.fromkeys(listing.ids - times.keys(), listing.end_time))
+
+
+def _is_only_on_absent_hubs(history, listing, segment_id, listed_times):
+    """Q3: after its loss of data, a node omits what no hub with which it has caught up had listed before that loss."""
+    losses = [event for event in history.select_events("data_loss") if event.start_time < listing.end_time]
+    loss_time = max((event.start_time for event in losses if event.node == listing.node), default=-math.inf)
+    if not listing.absent_hubs or loss_time < listed_times[listing.node][segment_id]:
+        return False
+    read_names = {name for name in listed_times if name.startswith("hub")} - listing.absent_hubs - {listing.node}
+    return all(listed_times[name].get(segment_id, math.inf) > loss_time for name in read_names)
 
 
 def check_convergence(history):

@@ -53,6 +53,7 @@ class Event(msgspec.Struct, omit_defaults=True):
     redelivered: bool = False
     is_valid: bool = True
     detail: str = ""
+    absent_hubs: frozenset[str] = frozenset()  # Of a listing: `SegmentPage.absent_hubs`.
 
 
 class Recorder:

@@ -6,6 +6,7 @@ from tests.faults.checker import CHECKS, find_violations
 from tests.faults.history import Event, History
 
 CAP = {"size": 100, "count": 3}
+ABSENT = {"absent_hubs": frozenset(["hub-2"])}
 
 # A step is "KIND [IDS [NODE]]", with one letter for each ID, or a pair of that and more fields. A step that starts
 # with "+" is only in the violating history, and one that starts with "-" is only in the correct history.
@@ -19,6 +20,9 @@ CASES = [
     ("check_outbox", ["publish a", "-data_loss", ("outbox_loss a", {"start_time": 0})]),
     ("check_no_loss", ["saved a", "read a", "final_listing a", "-read a"]),
     ("check_listings_grow", ["listing ab", "-prune_request a", "listing b", "prune_request a"]),
+    ("check_listings_grow", ["listing a", "-data_loss", ("listing", ABSENT)]),
+    ("check_listings_grow", ["listing a", "data_loss", "+listing", ("listing", ABSENT)]),
+    ("check_listings_grow", ["listing a", "listing a hub-2", "+listing a hub-3", "data_loss", ("listing", ABSENT)]),
     ("check_unseen_once", ["delivery a", "open", "+delivery a", ("-delivery a", {"redelivered": True})]),
     ("check_exactly_once", ["delivery a", "commit_request", "+commit", "open", "delivery a"]),
     ("check_exactly_once", ["delivery a", "-commit_request", "open", "complete_pull a"]),

@@ -10,7 +10,7 @@ from collections import defaultdict
 from blake3 import blake3
 
 import replayhub
-from replayhub.client.listing import iterate_segments
+from replayhub.client.listing import iterate_pages
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import load_kit
@@ -97,8 +97,11 @@ class Workload:
 
     def list_segments(self, node_name, kind="listing"):
         start_time = time.time()
-        ids = [entry.id for entry in iterate_segments(self.channels[node_name].call, ListSegments())]
-        self.record_event(kind, start_time, ids, node=node_name, is_valid=len(ids) == len(set(ids)))
+        pages = list(iterate_pages(self.channels[node_name].call, ListSegments()))
+        ids = [entry.id for page in pages for entry in page.segments]
+        absent_hubs = frozenset(name for page in pages for name in page.absent_hubs)
+        is_valid = len(ids) == len(set(ids))
+        self.record_event(kind, start_time, ids, node=node_name, is_valid=is_valid, absent_hubs=absent_hubs)
         self._listed_ids_by_node[node_name].update(ids)
         return frozenset(ids)
 

@@ -13,7 +13,7 @@ from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.quorum import ConfirmChanges
 from replayhub.transport.messages.status import ListSegments
 from tests.harness.caps import add_hub
-from tests.harness.scripted_world import run_script
+from tests.harness.scripted_world import list_segment_ids, run_script
 
 START_SECONDS = 10
 FAULTS = ["restart", "rollback", "rebuild"]
@@ -70,6 +70,49 @@ def test_hub_lists_while_a_minority_is_down(hub_count, down_count, fault):
         assert await list_ids(world, hub) == sorted(expected_ids)
 
     run_script(script, hub_count=hub_count, site_count=1)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_hub_saves_serves_and_prunes_while_a_minority_is_down(fault):
+    async def script(world):
+        (hub, *peers), site, (pruned_id,) = world.hubs, world.sites[0], await world.save_segments(1)
+        hub.take_backup()
+        for down_hub in peers[-2:]:
+            down_hub.crash()
+        world.network.refused_pairs.update((site.name, peer.name) for peer in peers)
+        await restart_hub(world, hub, fault)
+        await world.publish_segment(upload := world.create_upload(1))
+        await world.prune_segments(hub, [pruned_id])
+        assert await confirm_changes(world, hub) == []
+        await asyncio.sleep(3)
+        assert list_segment_ids(site) == {upload.id}
+        async with world.create_channel(hub, site.name).get_segment(upload.id) as download:
+            assert b"".join([chunk async for chunk in download.chunks]) == world.oracle.payloads[upload.id]
+        assert (await world.create_channel(hub).call(ListSegments())).absent_hubs == ["hub-4", "hub-5"]
+
+    run_script(script, hub_count=6, site_count=1)
+
+
+def test_rebuilt_hub_is_no_evidence_for_the_recovery_of_a_site():
+    """Only the rebuilt hub and the absent one stored the add that the site has handed over."""
+
+    async def script(world):
+        (rebuilt_hub, absent_hub, *_), site, agent = world.hubs, world.sites[0], world.agents[0]
+        await split_network(world, rebuilt_hub, absent_hub, site)
+        await world.publish_segment(upload := world.create_upload(0))
+        await asyncio.sleep(5)
+        await agent.pull_segments()
+        assert agent.learned_ids == {upload.id}
+        absent_hub.crash()
+        site.replace_disk()
+        rebuilt_hub.crash()
+        await split_network(world)
+        await restart_hub(world, rebuilt_hub, "rebuild")
+        site.start()
+        await asyncio.sleep(START_SECONDS)
+        assert site.node.recovery.list_awaited_hubs() == [rebuilt_hub.name, absent_hub.name]
+
+    run_script(script, hub_count=6, site_count=1)
 
 
 def test_hubs_that_start_together_list_while_a_minority_is_down():

@@ -13,7 +13,7 @@ from replayhub.cli.output import Progress, format_problems, print_result, requir
 from replayhub.cli.serve import create_serve_command
 from replayhub.config_files import Size
 from replayhub.deployment.inventory import HubEntry
-from replayhub.errors import InvalidRequestError
+from replayhub.errors import InvalidRequestError, UnavailableError
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.units import format_count, parse_size
 
@@ -70,6 +70,7 @@ def add_hub(
         f"Run it on that host with: replayhub hub serve {shlex.quote(str(config_path))}",
         as_json=as_json,
     )
+    membership.confirm_member(client, name)
 
 
 @command.command("remove")
@@ -123,6 +124,7 @@ def remove_hub(
     membership.update_admin_kit(client, kit_path)
     next_step = "'replayhub verify' shows when two copies are restored." if is_dead else "Its process can be stopped."
     print_result({"name": name, "state": "removed"}, f"{name} is removed. {next_step}", as_json=as_json)
+    membership.confirm_member(client, name)
 
 
 @command.command("cancel-drain")
@@ -135,8 +137,10 @@ def cancel_drain(name: str, kit_path: Path, reason: str, as_json: bool) -> None:
     from replayhub.client.network import NetworkClient
     from replayhub.deployment import membership
 
-    membership.cancel_drain(NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS), name, reason)
+    client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
+    membership.cancel_drain(client, name, reason)
     print_result({"name": name, "state": "active"}, f"{name} is an active member.", as_json=as_json)
+    membership.confirm_member(client, name)
 
 
 @command.command("import")
@@ -191,6 +195,8 @@ def import_segments(
         summary += f" Pruned {format_count(result.applied_prune_count, 'segment')}."
     failures = [f"Cannot import {segment_id}: {error}" for segment_id, error in result.errors.items()]
     print_result(result, "\n".join([summary, *failures]), as_json=as_json)
+    if result.confirmation_error:
+        raise UnavailableError(result.confirmation_error)
     if failures:
         raise SystemExit(1)
 

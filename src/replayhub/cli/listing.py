@@ -97,7 +97,7 @@ def iterate_selected_pages(
     check_time_range(since, until)
     client = NetworkClient(load_kit(kit_path), timeout_seconds)
     client.check_site_names(sites)
-    hub = client.select_ready_hub(hub_name, is_for_listing=True)
+    hub = client.select_ready_hub(hub_name, may_be_recovering=True)
     # Sites may list segments whose adds only removed hubs stored.
     abandoned_names = (
         iterate_site_names(hub.connection) if client.site_status else iterate_abandoned_names(client, tasks, agents)

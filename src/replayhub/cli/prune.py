@@ -95,7 +95,7 @@ def command(
 
     client, progress = NetworkClient.from_admin_kit(kit_path, timeout_seconds), Progress()
     client.check_site_names(sites)
-    hub = client.select_ready_hub(hub_name)
+    hub = client.select_ready_hub(hub_name, may_be_recovering=segment_filter == SegmentFilter() and not min_age_seconds)
     segment_filter = msgspec.structs.replace(segment_filter, until=compute_prune_cutoff(client, until, min_age_seconds))
     check_names(tasks, agents, itertools.chain(iterate_hub_names(hub), iterate_abandoned_names(client, tasks, agents)))
     plan, incompleteness, unlisted_uploads = PrunePlan(hub, progress.show_message), None, None

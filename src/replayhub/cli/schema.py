@@ -26,7 +26,7 @@ _task_argument = click.argument("task", type=options.create_name_type("task"))
 def _send_change(kit_path: Path, request: SetSchema | SetSchemaPolicy, text: str, *, as_json: bool) -> None:
     client = NetworkClient.from_admin_kit(kit_path, TIMEOUT_SECONDS)
     key = (TaskSchema, request.task) if isinstance(request, SetSchema) else (SchemaPolicy, "network")
-    hub = client.select_ready_hub()
+    hub = client.select_ready_hub(may_be_recovering=True)
     send_ordered_change(client, kit_path, hub, request, key)
     if isinstance(request, SetSchema):
         client.settings.apply(TaskSchema(name=request.task, columns=request.columns, version=2**63))

@@ -105,7 +105,7 @@ def _create_access_command(command_name: str, state: AccessState, description: s
         client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
         if not is_confirmed:
             require_confirmation(f"Revoke {name}? It can never rejoin under this name.")
-        hub, request = client.select_ready_hub(hub_name), SetSiteAccess(name, state, reason)
+        hub, request = client.select_ready_hub(hub_name, may_be_recovering=True), SetSiteAccess(name, state, reason)
         if state == "revoked":  # It overrides any version.
             hub.send_change(request)
         else:

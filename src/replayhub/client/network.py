@@ -134,9 +134,9 @@ class NetworkClient:
             statuses.values(), key=lambda hub: (_list_limitations(hub), -sum(link.is_up for link in hub.links))
         )
 
-    def select_ready_hub(self, name: str | None = None, *, is_for_listing: bool = False) -> HubConnection:
+    def select_ready_hub(self, name: str | None = None, *, may_be_recovering: bool = False) -> HubConnection:
         """Connect to the hub `name`, by default the best one. Raise UnavailableError if it is not ready."""
         status = self.fetch_status(name) if name else self.rank_hubs()[0]
-        if not (is_serving(status) or (is_for_listing and status.may_list)):
+        if not (is_serving(status) or (may_be_recovering and status.may_list)):
             raise UnavailableError(f"{'The hub is not' if name else 'No hub is'} ready: {describe_state(status)}")
         return self.connect_to_hub(status.name)

@@ -12,6 +12,7 @@ from replayhub.catalog.database import Database, DatabaseDamagedError, OutdatedL
 from replayhub.catalog.records import Add, Dot, Kind, Prune, decode_prune
 from replayhub.catalog.settings import HubMember, PruneSelectors, Settings, SiteAccess
 from replayhub.catalog.view import CatalogView, Lookup, select_publications
+from replayhub.client.confirmation import attempt_confirmation
 from replayhub.client.network import NetworkClient
 from replayhub.client.pruning import PrunePlan, PrunePreview, SegmentIdSet, catch_up_catalog
 from replayhub.concurrency import run_in_thread
@@ -34,6 +35,7 @@ class ImportResult(msgspec.Struct):
     unsaved_count: int = 0  # No catalog lists them. Each is also in `errors`.
     applied_prune_count: int = 0  # IDs that only the disk's catalog had pruned.
     errors: dict[str, str] = {}  # By segment ID, unreadable path, or command of an abandoned change.
+    confirmation_error: str | None = None  # Why no majority is known to store the disk's prunes.
 
 
 def import_segments(
@@ -55,6 +57,7 @@ def import_segments(
         with importer.report_catalog_error():
             importer.catalog = stack.enter_context(_open_catalog_copy(directory.data_path))
         importer.apply_abandoned_prunes(confirm_prunes)
+        importer.confirm_applied_prunes()
         disk_settings = importer.catalog.settings if importer.catalog else Settings()
         excluded_sites = _find_possibly_recalled_sites(client.settings, disk_settings).difference(allowed_sites)
         file_ids = SegmentIdSet(importer.iterate_file_ids())
@@ -252,6 +255,11 @@ class _Importer:
                 self.result.applied_prune_count += len(segment_ids)
                 self._show_progress(f"Pruned {self.result.applied_prune_count:,} segments")
         self.result.applied_prune_count = plan.preview.count  # Two records can name one ID.
+
+    def confirm_applied_prunes(self) -> None:
+        """Q2: this includes the prunes that an earlier run applied, and could not confirm."""
+        if any(self._iterate_prunes()):
+            self.result.confirmation_error = attempt_confirmation(self._hub)
 
     def _iterate_prunes(self) -> Iterator[Prune]:
         if catalog := self.catalog:

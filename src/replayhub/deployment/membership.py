@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from replayhub.catalog.settings import HUB_BOOTSTRAP_TYPES, Credential, HubMember, Settings
+from replayhub.client.confirmation import confirm_changes
 from replayhub.client.connection import Deadline
 from replayhub.client.health import describe_unanswered_hubs
 from replayhub.client.network import NetworkClient
@@ -23,7 +24,7 @@ from replayhub.names import parse_address
 from replayhub.store.data_directory import initialize_data_directory
 from replayhub.store.disk import sync_path
 from replayhub.transport.kit import load_kit
-from replayhub.transport.messages.admin import AddHub, CancelDrain, RemoveHub
+from replayhub.transport.messages.admin import AddHub, CancelDrain, ListSettings, RemoveHub
 from replayhub.transport.messages.status import HubStatus
 from replayhub.transport.tokens import create_token, hash_token
 from replayhub.units import format_count, format_size
@@ -164,6 +165,16 @@ def cancel_drain(client: NetworkClient, name: str, reason: str) -> None:
     if _find_status(client, name) is None:
         raise ConflictError(f"{name} is unreachable, and only a hub itself can cancel its drain. Start it.")
     client.connect_to_hub(name).send_change(CancelDrain(reason))
+
+
+def confirm_member(client: NetworkClient, name: str) -> None:
+    """Q2: raise UnavailableError unless a majority stores the present state of the member `name`."""
+    client.discover_members()
+    member = client.settings.get(HubMember, name)
+    for hub in client.rank_hubs(excluded_name=name):
+        if Settings(client.probe_hub(hub.name, ListSettings())).get(HubMember, name) == member:
+            return confirm_changes(client.connect_to_hub(hub.name))
+    raise UnavailableError(f"The change is in effect, not confirmed. No other hub that stores it for {name} answers.")
 
 
 def update_admin_kit(client: NetworkClient, kit_path: Path) -> None:

@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Iterable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -105,7 +105,7 @@ class Hub(Node):
         self.author = RecordWriter(environment, self.catalog, self.clock, self._check_writable)
         tie_breaker = ConflictResolver(self.catalog.settings, self.author, self.durable_files, self.links)
         self.auditor.break_tie = tie_breaker.prepare_replacement
-        self.sync = AntiEntropy(self, self.get_hub_state)
+        self.sync = AntiEntropy(self, self.get_hub_state, self.check_serving)
         self.quorum = QuorumSync(self.name, self.catalog, self.links, self.disk)
         self.voter_changes = VoterChanges(self.name, self.catalog, self.quorum, self.author, environment.create_nonce)
         self.replicas = ReplicaStore(self, options.storage_cap)
@@ -162,12 +162,13 @@ class Hub(Node):
             self.scheduler,
             self.environment.run_blocking,
         )
+        serve = self._create_serving_route
         return {
             batch.ReadSegmentBatch: Route(HUBS + SITES, batches.handle_read, needs_readiness=False),
             sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
             sync.Sync: Route(HUBS + SITES, self.sync.handle_sync, needs_readiness=False),
-            sync.GetRecords: Route(HUBS + SITES, catalog.handle_get_records),
-            sync.GetRangeHashes: Route(HUBS + SITES, catalog.handle_get_range_hashes),
+            sync.GetRecords: serve(HUBS + SITES, catalog.handle_get_records),
+            sync.GetRangeHashes: serve(HUBS + SITES, catalog.handle_get_range_hashes),
             recovery.GetRemovalSync: Route(SITES, self.removal_syncs.handle_get),
             recovery.SwapDiskState: Route(HUBS + SITES, self.disk_gossip.states.handle_swap),
             recovery.RelayDiskInquiry: Route(SITES, self.disk_gossip.handle_inquiry),
@@ -177,32 +178,32 @@ class Hub(Node):
             replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
             replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
             replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
-            replication.ListUnavailableSegments: Route(HUBS + SITES + OPERATORS, self.unavailable_lists.handle_list),
+            replication.ListUnavailableSegments: serve(HUBS + SITES + OPERATORS, self.unavailable_lists.handle_list),
             quorum.JoinQuorum: Route(HUBS, self.quorum.handle_join),
-            quorum.ConfirmChanges: Route(OPERATORS, self.quorum.handle_confirm),
+            quorum.ConfirmChanges: Route(OPERATORS, self.quorum.handle_confirm, needs_readiness=False),
             ConfirmCurrentCaps: Route(HUBS, self.retention.caps.handle_confirm_caps),
             PrepareCapPrune: Route(HUBS, self.retention.quorum.handle_prepare),
             AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
-            replication.ReportCorruption: Route(HUBS + SITES, self.handle_corruption_report),
-            AnnounceRelay: Route(SITES, self.relays.handle_announce),
-            ListRelays: Route(SITES, self.relays.handle_list),
-            replication.RegisterSite: Route(SITES, self.reports.handle_register),
-            replication.StoreSiteReport: Route(SITES, self.reports.handle_store),
+            replication.ReportCorruption: serve(HUBS + SITES, self.handle_corruption_report),
+            AnnounceRelay: serve(SITES, self.relays.handle_announce),
+            ListRelays: serve(SITES, self.relays.handle_list),
+            replication.RegisterSite: serve(SITES, self.reports.handle_register),
+            replication.StoreSiteReport: serve(SITES, self.reports.handle_store),
             replication.GetSiteReport: Route(SITES, self.reports.handle_get),
             replication.CopySiteReport: Route(HUBS, self.reports.handle_copy, needs_readiness=False),
             status.GetStatus: Route(HUBS + SITES + OPERATORS, self._handle_get_status, needs_readiness=False),
             status.ListSegments: Route(SITES + OPERATORS, catalog.handle_list, needs_readiness=False),
-            admin.LookUpSegments: Route(OPERATORS, catalog.handle_look_up),
-            admin.CatchUpCatalog: Route(OPERATORS, catalog.handle_catch_up),
-            admin.PruneSegments: Route(OPERATORS, catalog.handle_prune),
+            admin.LookUpSegments: serve(OPERATORS, catalog.handle_look_up),
+            admin.CatchUpCatalog: serve(OPERATORS, catalog.handle_catch_up),
+            admin.PruneSegments: serve(OPERATORS, catalog.handle_prune),
             admin.ListUnlistedReplicas: Route(OPERATORS, recalls.handle_list_unlisted),
             admin.ListRefusedReplicas: Route(OPERATORS, recalls.handle_list_refused),
             admin.ListAbandonedSegments: Route(OPERATORS, recalls.handle_list_abandoned),
             admin.RecordPruneSelectors: Route(OPERATORS, recalls.handle_record_selectors),
             admin.ListPruneSelectors: Route(OPERATORS, recalls.handle_list_selectors),
-            admin.GetPrunePropagation: Route(OPERATORS, catalog.handle_get_propagation),
-            safety.SetSchema: Route(OPERATORS, schemas.handle_set),
-            safety.SetSchemaPolicy: Route(OPERATORS, schemas.handle_set_policy),
+            admin.GetPrunePropagation: serve(OPERATORS, catalog.handle_get_propagation),
+            safety.SetSchema: serve(OPERATORS, schemas.handle_set),
+            safety.SetSchemaPolicy: serve(OPERATORS, schemas.handle_set_policy),
             admin.AuditCatalog: Route(OPERATORS, catalog.handle_audit),
             admin.ScrubCatalog: Route(OPERATORS, catalog.handle_scrub),
             admin.ScrubReplicas: Route(OPERATORS, self.scrubber.handle_scrub),
@@ -210,8 +211,8 @@ class Hub(Node):
             admin.CountCopies: Route(OPERATORS, self.surveyor.handle_count_copies),
             access.InviteSite: Route(OPERATORS, credentials.handle_invite),
             access.JoinSite: Route(INVITEES, credentials.handle_join),
-            access.SetSiteAccess: Route(OPERATORS, credentials.handle_set_access),
-            access.RenewToken: Route(HUBS + SITES, credentials.handle_renew),
+            access.SetSiteAccess: serve(OPERATORS, credentials.handle_set_access),
+            access.RenewToken: serve(HUBS + SITES, credentials.handle_renew),
             access.ReplaceOperatorToken: Route(OPERATORS, credentials.handle_replace_operator_token),
             access.ListAuditEvents: Route(OPERATORS, functools.partial(audit_log.handle_list_events, self.catalog)),
             admin.ListSettings: Route(OPERATORS, self.membership.handle_list_settings, needs_readiness=False),
@@ -219,6 +220,16 @@ class Hub(Node):
             admin.CancelDrain: Route(OPERATORS, self.membership.handle_cancel_drain),
             admin.RemoveHub: Route(OPERATORS, self.membership.handle_remove_hub, needs_readiness=False),
         }
+
+    def _create_serving_route(self, roles: tuple[Role, ...], handle: Callable[..., Awaitable[Any]]) -> Route:
+        """Return a route that a recovering hub answers after its complete read. No answer may prove an absence."""
+
+        async def handle_if_serving(principal: Principal, request: Request[Any]) -> Any:
+            if principal.role != "hub":
+                self.check_serving()
+            return await handle(principal, request)
+
+        return Route(roles, handle_if_serving, needs_readiness=False)
 
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
         progress = ProgressFilter(lambda: (self.sync.get_stored_heads(), self.replicas.index.get_stored_bytes()))
@@ -275,9 +286,14 @@ class Hub(Node):
         return self.is_ready and self.rollback_check.is_confirmed
 
     def check_may_list(self) -> None:
+        self.check_serving()
+        if not self.may_list:
+            self.check_disk_confirmed()
+
+    def check_serving(self) -> None:
+        """Q3: a hub that may list also saves, syncs and serves, even if its recovery still awaits absent members."""
         if not self.may_list:
             self.check_ready()
-            self.check_disk_confirmed()
 
     async def _detect_catalog_stall(self) -> None:
         """A hub that cannot commit misses adds and prunes although it is connected (P4)."""
@@ -342,7 +358,7 @@ class Hub(Node):
         principal.require_role("site", "operator")
         if principal.role == "site":  # An operator imports a removed hub's segments, which keep their site.
             upload = msgspec.structs.replace(upload, site=principal.name)
-        self.check_ready()
+        self.check_serving()
         async with self.upload_pool.admit(principal.name), contextlib.AsyncExitStack() as stack:
             if principal.role == "site":  # An imported segment was saved already, so no later schema applies to it.
                 chunks = enforce_schema(self.catalog, upload.id, chunks)
@@ -383,7 +399,7 @@ class Hub(Node):
         # A site checks prunes in its own catalog, and this hub may hold the only replica that the site can reach.
         is_site_read_on_full_disk = principal.role == "site" and self._catalog_stall == FULL_CATALOG_REASON
         if not is_peer and (not is_site_read_on_full_disk or self.readiness.get_not_ready_reason()):
-            self.check_ready()
+            self.check_serving()
         if principal.role == "operator":  # A site asks only for what its own catalog lists.
             self.check_may_list()
         await self.sync.check_peer_access(principal)

@@ -27,6 +27,7 @@ class RollbackCheck:
         self.is_complete = False  # Every reachable hub, and at least one, has answered. A recovery may have begun.
         self.is_confirmed = False  # So have enough hubs to reveal any rollback that can be revealed.
         self.hub_checks: list[Callable[[HubLink], Awaitable[None]]] = []  # Further evidence, read once from each hub.
+        self.is_witness: Callable[[HubLink], bool] = lambda _link: True  # False for a hub that refuses to answer.
         self._disk = disk
         self._links = links
         self._stored_states: dict[HubLink, DiskState] = {}
@@ -47,7 +48,7 @@ class RollbackCheck:
     async def wait_for_reachable_hubs(self) -> None:
         """The wait is bounded, because a hub with a stalled disk is reachable and cannot store a state."""
         await self._links.changed.wait_until(
-            lambda: all(map(self._has_answered, self._links.list_reachable())), REACHABLE_HUB_TIMEOUT_SECONDS
+            lambda: not any(map(self._is_answer_due, self._links.list_reachable())), REACHABLE_HUB_TIMEOUT_SECONDS
         )
 
     def list_unanswered_hubs(self) -> list[str]:
@@ -86,10 +87,13 @@ class RollbackCheck:
     def _has_answered(self, link: HubLink) -> bool:
         return link in self._stored_states
 
+    def _is_answer_due(self, link: HubLink) -> bool:
+        return not self._has_answered(link) and self.is_witness(link)
+
     async def _complete_check(self, max_unanswered_count: int) -> None:
         links, changed = self._links, self._links.changed
         await changed.wait_until(
-            lambda: all(self._has_answered(link) or link.error for link in links), ANSWER_TIMEOUT_SECONDS
+            lambda: all(link.error or not self._is_answer_due(link) for link in links), ANSWER_TIMEOUT_SECONDS
         )
         if not self._witness_names:
             self._has_attempted = True
@@ -108,7 +112,7 @@ class RollbackCheck:
 
     async def _update_hub(self, link: HubLink, needs_progress: Callable[[HubLink], bool]) -> None:
         """Store this disk's state at a hub, and return when it must be stored again."""
-        await self._links.changed.wait_until(lambda: link.is_up)
+        await self._links.changed.wait_until(lambda: link.is_up and self.is_witness(link))
         session = link.session  # It changes when the hub restarts, which it may do with an empty or old disk.
         if not self._has_answered(link):
             await gather_all(*(check_hub(link) for check_hub in self.hub_checks))

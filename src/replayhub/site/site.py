@@ -91,6 +91,7 @@ class Site(Node):
         super().__init__(environment, options.name, options.initial_hubs)
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
+        self.rollback_check.is_witness = lambda link: link.state is None or link.state.is_ready
         self.catalog.find_replacements = ImportedAdds(self.catalog).find_replacements
         self.lost_segments = LostSegments(self)
         self.outbox = Outbox(self, options.outbox_bytes)
@@ -210,7 +211,7 @@ class Site(Node):
             self.links.run_for_each(self.mirror.maintain_link),
             self.links.run_for_each(self.lost_segments.follow_hub),
             repeat_forever(Reuploader(self, self.lost_segments, self.uploader).reupload_cached),
-            self.rollback_check.run(lambda link: self.mirror.rank_hubs()[:1] == [link], max_unanswered_count=1),
+            self.rollback_check.run(self._is_best_witness, max_unanswered_count=1),
             self.links.run_for_each(self.rollback_check.relay_through_hub),
             repeat_forever(self.recovery.maintain_registration),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
@@ -240,6 +241,9 @@ class Site(Node):
                 for _ in range(prefetch.PREFETCH_CONCURRENCY)
             ),
         ]
+
+    def _is_best_witness(self, link: HubLink) -> bool:
+        return link is next(filter(self.rollback_check.is_witness, self.mirror.rank_hubs()), None)
 
     def authenticate(self, token: str) -> Principal:
         return self.agent_tokens.authenticate(token)

@@ -32,11 +32,12 @@ def _select_adds(request: Sync) -> list[Run]:
 
 
 class AntiEntropy:
-    def __init__(self, node: Node, get_state: Callable[[], HubState]) -> None:
+    def __init__(self, node: Node, get_state: Callable[[], HubState], check_serving: Callable[[], None]) -> None:
         self.site_heads: dict[str, Heads] = {}
         self._node = node
         self._catalog = node.catalog
         self._get_state = get_state
+        self._check_serving = check_serving
         self._trust = node.follower.peer_checks = PeerAuthenticator(node.name, node.links, node.environment.signer)
         self._relays = RelaySchedule(node.catalog, node.links, node.environment.random)
         node.follower.report_missed_records = self._relays.broadcast_records
@@ -87,13 +88,13 @@ class AntiEntropy:
         return await self._answer_site(principal.name, request)
 
     async def _answer_site(self, site_name: str, request: Sync) -> SyncResponse:
-        self._node.check_ready()
+        self._check_serving()
         effective_heads = self._catalog.vector.heads  # R2: a site is never shown a pending record.
         heads = self._catalog.vector.expand(request.summary)
         if heads is not None:
             self.site_heads[site_name] = heads
             await self._catalog.changed.wait_until(lambda: not covers(heads, effective_heads), request.wait_seconds)
-            self._node.check_ready()
+            self._check_serving()
         return self._create_response(effective_heads, heads, request.received_heads, request.id_limit)
 
     async def _answer_peer(self, link: HubLink, request: Sync) -> SyncResponse:

@@ -41,7 +41,10 @@ class CatalogRequests:
 
     async def handle_list(self, _principal: Principal, request: ListSegments) -> SegmentPage:
         self._check_may_list()
-        return self._node.list_segments(request)
+        node, page = self._node, self._node.list_segments(request)
+        if node.disk.is_recovering or not node.rollback_check.is_confirmed:
+            page.absent_hubs = [link.name for link in node.links if not link.completed_sync]
+        return page
 
     async def handle_look_up(self, _principal: Principal, request: LookUpSegments) -> SegmentLookup:
         lookup = self._catalog.look_up(request.ids)

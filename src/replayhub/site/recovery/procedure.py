@@ -90,8 +90,10 @@ class SiteRecovery:
         return not names or (len(names) == 1 and set(self.list_unconfirmed_hubs()) <= set(names))
 
     def _covers_hub(self, link: HubLink) -> bool:
-        completed = link.get_sync_after(self._exchange_counts.get(link, 0))  # A recovering hub answers no site.
-        return completed is not None and covers(self._catalog.vector.heads, completed.pending_heads)
+        completed = link.get_sync_after(self._exchange_counts.get(link, 0))
+        if completed is None or not completed.is_hub_ready:  # A recovering hub may have lost its copy of a record.
+            return False
+        return covers(self._catalog.vector.heads, completed.pending_heads)
 
     async def _recover_site(self) -> None:
         generation, links = self._node.disk.generation, list(self._links)

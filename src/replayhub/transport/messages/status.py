@@ -196,7 +196,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     is_counting_copies: bool = False  # `under_replicated_count` and `lost_count` may still be too low.
     storage_faults: list[str] = []  # Sentences on what keeps the hub from checking or repairing replicas.
     unreported_seconds: dict[str, float] = {}  # For how long each joined site has had no valid report. Operators only.
-    may_list: bool = True  # It answers `ListSegments`, which it may do before its recovery has ended (Q3).
+    may_list: bool = True  # It lists, saves and serves, which it may do before its recovery has ended (Q3).
     unanswered_hubs: list[str] = []  # It finishes no drain until these have answered its rollback check (R11).
     recovery_fault: str | None = None  # Why its recovery cannot end, although every member has answered.
 
@@ -267,6 +267,7 @@ class SegmentFilter(msgspec.Struct, frozen=True, omit_defaults=True):
 class SegmentPage(msgspec.Struct):
     segments: list[SegmentEntry]  # May be empty on any page.
     next_page_token: str | None
+    absent_hubs: list[str] = []  # The node may have lost records, and omits the segments that only these hubs know.
 
 
 class ListSegments(Request[SegmentPage]):
