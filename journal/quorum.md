@@ -13,18 +13,47 @@ report a change as confirmed.
 |---|---|
 | 1. Q1, with forwarding | Built: `hub/quorum/quorum_sync.py`. The simulator's oracle checks that no complete read misses a confirmed prune. |
 | 2. Q8, voter changes | Modelled, then built: `hub/quorum/voter_changes.py`. |
-| 3. Q2 | Built for prunes, schemas, site access and reissues. Not for discards, additions, member changes, or the prunes of `hub import`. |
-| 3. Q3 for hubs | Built for **listing**. A rebuilt hub stays `recovering`, and answers no site, until every member has answered. |
-| 4. Epochs, Q4, Q5, Q7 | Only modelled. |
-| 5. Q3 and Q6 for sites; deletion of the old checks | Only modelled. Sites still need all hubs but one. |
+| 3. Q2 | Built for prunes, imports, schemas, site access, reissues, member changes and discards. Not for site additions. Rejections, agent removals and token replacements do not say whether they are confirmed. |
+| 3. Q3 for hubs | Built. A rebuilt hub lists, saves, syncs, serves and prunes by ID after its read. It does not vote on cap prunes, and its copies do not count for evictions, until every member has answered. |
+| 4. Epochs, Q7, and the dots of Q5 | Built, for starts from a majority: `site/recovery/{epochs,seal}.py`. |
+| 4. Q4, and the tickets of Q5 | Only modelled. A recovery still merges cursors. |
+| 5. Q3 and Q6 for sites | Built **beside** the old check: `site/recovery/procedure.py`. |
+| 5. Pending opens; deletion of the old checks and the merge | Not built. |
 
-The rollback check (R11) and the recovery (R12) still run. Together they are what the design calls *complete*: drains, recalls by
-selector, dead-hub removals, cap votes and sites' recoveries rely on them, unchanged. A hub also still lists once all peers have
-answered its rollback check, because that works over one-way links, where a hub that nobody can dial answers no sync.
+The rollback check (R11) and the recovery (R12) still run. For a hub, together they are what the design calls *complete*: drains,
+recalls by selector, dead-hub removals, cap votes and the end of a presumption rely on them. A hub also still lists once all peers
+have answered its rollback check, because that works over one-way links, where a hub that nobody can dial answers no sync.
 
-To let a rebuilt hub serve sites before step 5, these must first stop taking "it answers a site" for "it has lost nothing":
-`_covers_hub` in `site/recovery/procedure.py`, the routes `SwapDiskState`, `GetSiteReport` and `GetRemovalSync`, the choice of the best
-hub, which witnesses a site's commits, and `wait_for_reachable_hubs`. Step 5 deletes all of them, so it is cheaper to do that first.
+## Sites: two ways to start
+
+The plan was tickets first, and majority starts last. The order was reversed: users need the starts, and tickets change the agents'
+protocol and most tests of sessions. So a site with the answers of all hubs but one starts as in 0.2.0, which also serves as the
+design's rule for 2 or 3 hubs and as its migration. Any other start follows Q3, Q6 and Q7. **The model does not cover this mixture.**
+
+| Where the two meet | Rule | Remaining risk |
+|---|---|---|
+| An old start takes no epoch, so Q7 cannot see it. | It leaves its disk state at the hubs, and replaces the seal of its host. A proof waits for the states of all reachable hubs. | K7: states are not confirmed. |
+| An old recovery adds 1 to `recovery_count`, unconfirmed. | Epochs are multiples of 65,536, so they outrank it. | None known. |
+| An old recovery trusts every hub that answers a site. | A recovering hub now does, so only ready hubs count or witness. | None known. |
+| Two hubs no longer make a discard final. | It needs a majority, and a hub counts for a read once it has copied the reports of a quorum. | Reports are not part of a voter change (HO1). |
+
+What was wrong at first:
+
+- **A proven start took no epoch.** With a seal only in shared memory, 350 model seeds for each of 2 to 6 hubs agreed. But a reboot
+  then flagged everything, and a seal at the hubs can be replayed unless its use leaves an epoch. So every such start takes one.
+- **Sites do not know the first voters**, which are only in the hubs' `node.json`. No read completed until the answers carried them.
+- **`hub remove --abandon-last-copies` exited with 1** for the first of two dead hubs of four, which broke the runbook's procedure.
+
+### The remaining plan
+
+1. Q4 and Q5: add the ticket (epoch, counter) to `Cursor`, `OpenedCheckpoint` and `SessionRequest`, and fence by it. Agents of 0.2.0
+   send none, so they need `fenced_session_ids` as before. Replace `CursorMerger.restore_cursors` with the adoption of the highest report.
+2. Refuse or defer the routes of `_create_offline_route` until the start. That removes ES5, MH2 to MH4, JS5, HA6, LS2 and K15.
+3. Forward `ReadSiteState` through hubs, as `JoinQuorum` is: today a site must dial a majority itself, unless the old check succeeds.
+4. Take an epoch in every start, add the rule for 2 or 3 hubs, and delete the site's half of `node/rollback_check.py`.
+5. For hubs, replace the rollback check with "has caught up with every peer", and delete `hub/recovery/disk_*.py`. Cap votes need a
+   model first: with two of six hubs down and a third restarted, no cap prune has a majority.
+6. Send reports and syncs to a majority instead of to every hub. Their cost still grows with the number of hubs.
 
 ## Fault model
 
@@ -60,10 +89,6 @@ hub, which witnesses a site's commits, and `wait_for_reachable_hubs`. Step 5 del
 Round 2 proves an instant at which a majority held the batch. Every complete read intersects it in a hub without a loss, so
 confirmed data is permanent. Epochs are confirmed before their use, so the highest report includes every confirmed operation. A
 proven disk has every hand-over; otherwise each earlier delivery has an add on two hubs, of which N−1 complete hubs include one.
-
-For steps 4 and 5: a site's first epoch is above its `recovery_count`, and a plain upgrade should raise no `redelivered` flag. They
-delete `node/rollback_check.py`, `hub/recovery/disk_*.py`, `hub/sites/report_replication.py` and `site/recovery/cursor_merge.py`.
-`QuorumAnswer` has to carry the site's report, and sites need the route `JoinQuorum`.
 
 ## The model
 
@@ -118,7 +143,7 @@ A confirmation at three hubs took 45 ms at the median of 20, and 23 ms with one 
 cost still grows with their number. It also waits up to 3 s for a paused hub whose link is not yet down.
 
 Simulator seeds 40 to 139 pass, with 89 confirmations, 56 refused ones, and 200 complete reads that were checked against an earlier
-confirmation. The simulator heals every fault, so only the scripts in `test_quorum.py` keep a minority down for good.
+confirmation. `--minority-down` keeps two of six hubs down while the others crash, are wiped and are rolled back unseen.
 
-`check_listings_grow` in `tests/faults/checker.py` still requires that a hub's listing never shrinks across a wipe. Q3 permits that
-for an add whose only other copy is on an absent hub. If a run shows it, the checker needs that exception.
+`check_listings_grow` in `tests/faults/checker.py` exempts a segment only if the node has lost data since it listed it, the listing
+names `absent_hubs`, and no other hub had listed the segment before that loss.

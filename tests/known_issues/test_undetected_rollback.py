@@ -75,7 +75,6 @@ def test_rolled_back_hub_does_not_deny_its_vote_for_a_cap_prune(world):
         assert world.call_node(restored_hub, PrepareCapPrune((2, 1)), uninformed_hub.name).accepted_ids == victim_ids
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="FH2: a restarted hub waits for one that never started")
 def test_site_recovers_after_a_hub_restart_beside_an_unstarted_hub(world):
     world.open_agent()
     add_hub(world, "added-1")
@@ -100,7 +99,6 @@ def test_hubs_that_restart_together_list_beside_an_unstarted_hub(world):
     world.call_node(world.hubs[0], ListSegments())
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="EH3: a recovery counts an added hub as absent")
 def test_site_recovers_beside_a_dead_and_an_unstarted_hub(world):
     world.open_agent()
     world.hubs[2].crash()

@@ -1,5 +1,7 @@
 """What the commands do while some hubs are down."""
 
+from replayhub.deployment.config import NodeDirectory
+from replayhub.store.shared_memory import get_seal_path
 from tests.harness import wait_until
 from tests.harness.access import is_token_accepted, read_token
 from tests.harness.segments import publish_saved
@@ -26,3 +28,33 @@ def test_rebuilt_hub_lists_with_a_majority_and_changes_without_one_are_not_confi
         assert "hub-3, hub-4" in result.stderr
     assert network.hubs[1].list_segment_ids() == [kept_id]
     assert not is_token_accepted(network.hubs[1], read_token(network.sites[0]))
+    result = network.run_admin_cli("hub", "add", "hub-5", "--address", network.allocate_address(), expected_exit_code=1)
+    assert "hub-5 is now a member" in result.stdout
+    assert "in effect, not confirmed" in result.stderr
+
+
+def test_site_restarts_and_is_rebuilt_while_two_of_five_hubs_are_down(start_network):
+    network = start_network(5, 1)
+    site, writer, learner = network.sites[0], network.open_agent("writer"), network.open_agent("learner")
+    network.wait_until_listed(publish_saved(writer, 1))
+    wait_until(lambda: not any(hub.get_status().unanswered_hubs for hub in network.hubs))
+    network.hubs[3].kill()
+    network.hubs[4].kill()
+
+    def is_new_segment_redelivered():
+        site.wait_until_ready()
+        flags, (segment_id,) = {}, publish_saved(writer, 1)
+        wait_until(lambda: flags.update({item.id: item.redelivered for item in learner.pull()}) or segment_id in flags)
+        return flags[segment_id]
+
+    site.kill()
+    site.start()
+    assert not is_new_segment_redelivered()
+    site.stop()
+    get_seal_path(NodeDirectory(site.directory).load_identity().network_id, site.name).unlink()  # As in a reboot.
+    site.start()
+    assert not is_new_segment_redelivered()
+    site.wipe_data()
+    site.start("--rebuild")
+    assert is_new_segment_redelivered()
+    assert site.get_status().unread_hubs == ["hub-4", "hub-5"]

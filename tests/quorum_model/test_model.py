@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from replayhub.hub.quorum.voter_sets import has_quorum
+from replayhub.node.voter_sets import has_quorum
 from tests.quorum_model.counterexamples import ALL_VARIANTS, find_counterexample
 from tests.quorum_model.exhaustive import search_core
 from tests.quorum_model.rules import EMPTY, READY, ROLLED_BACK, STARTING, VARIANTS, get_quorum_size, is_read_complete

@@ -10,12 +10,15 @@ from replayhub.catalog.dot_sets import DotSet, import_dot_set
 from replayhub.names import MAX_NAME_LENGTH
 from replayhub.site.agents.cursors import Cursor
 from replayhub.transport.messages import replication, status
+from replayhub.transport.messages.replication import GetSiteReport
 from tests.harness.scripted_world import run_script
 
 
 async def fetch_report(world):
     await asyncio.sleep(10)
-    return await world.sites[0].process.start_task(world.sites[0].node.reporter.sync_reports())
+    links = await world.sites[0].process.start_task(world.sites[0].node.reporter.sync_reports())
+    channels = [world.create_channel(world.machines[link.name], world.sites[0].name) for link in links]
+    return [await channel.call(GetSiteReport()) for channel in channels]
 
 
 def test_report_with_every_part_at_its_limit_fits():

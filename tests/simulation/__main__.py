@@ -12,13 +12,14 @@ import warnings
 from collections import Counter
 
 from tests.simulation.loop import current_process
+from tests.simulation.minority import run_minority_simulation
 from tests.simulation.oracle import ViolationError
 from tests.simulation.world import run_simulation
 
 
-def run_seed(seed, **parameters):
+def run_seed(seed, simulate=run_simulation, **parameters):
     try:
-        return seed, run_simulation(seed, **parameters), None
+        return seed, simulate(seed, **parameters), None
     except ViolationError as error:
         return seed, Counter(), str(error)
     except Exception:
@@ -37,6 +38,7 @@ def main():
     parser.add_argument("--count", type=int, default=1)
     parser.add_argument("--workers", type=int, help="default: one for each core")
     parser.add_argument("--relays", action="store_true", help="use three sites, all of them relays")
+    parser.add_argument("--minority-down", action="store_true", help="keep two of six hubs down during the faults")
     parser.add_argument("--stop-at-failure", action="store_true")
     parser.add_argument("--verbose", action="store_true", help="print the faults and the nodes' logs")
     options = parser.parse_args()
@@ -45,6 +47,7 @@ def main():
     logging.root.handlers[0].addFilter(add_simulation_context)
     totals = Counter()
     parameters = {"site_count": 3, "relay_count": 3, "block_bytes": 256} if options.relays else {}
+    parameters |= {"simulate": run_minority_simulation} if options.minority_down else {}
     seeds = range(options.first_seed, options.first_seed + options.count)
     with multiprocessing.get_context("fork").Pool(options.workers, maxtasksperchild=100) as pool:
         for seed, counts, failure in pool.imap(functools.partial(run_seed, **parameters), seeds):

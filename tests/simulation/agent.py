@@ -31,6 +31,7 @@ class SimulatedAgent:
         self._channel = SimulatedChannel(world, world.client_process, AGENT_TOKEN, site.name)
         self._session = self._create_session()
         self._received_ids = set()
+        self._repeatable_ids = set()  # Their latest delivery was in the window of `may_repeat_segment`.
         self._checkpoints = []
 
     def _create_session(self):
@@ -102,6 +103,8 @@ class SimulatedAgent:
         is_repeat = segment_id in self._received_ids
         self._oracle.require(delivery.redelivered or not is_repeat, f"P3: {self.name} got {segment_id} twice as unseen")
         self._received_ids.add(segment_id)
+        if delivery.redelivered and self._oracle.may_repeat_segment(self.site, segment_id):
+            self._repeatable_ids.add(segment_id)
 
     async def _read_segment(self, delivery):
         inode = self.site.disk.cache.names.get(delivery.path)
@@ -112,7 +115,9 @@ class SimulatedAgent:
 
     def _learn_segment(self, segment_id, data):
         self._oracle.require(data == self._oracle.payloads[segment_id], f"P4: {self.name} got corrupt bytes")
-        self._oracle.require(segment_id not in self.learned_ids, f"R15: {self.name} learned {segment_id} twice")
+        is_expected = segment_id not in self.learned_ids or segment_id in self._repeatable_ids
+        self._oracle.require(is_expected, f"R15: {self.name} learned {segment_id} twice")
+        self._repeatable_ids.discard(segment_id)
         self.learned_ids.add(segment_id)
 
     async def save_checkpoint(self):
@@ -158,7 +163,8 @@ class SimulatedAgent:
         try:
             return await self._send_after_report(create_request)
         except NotFoundError:
-            self._oracle.require(self.site.disk_loss_count, f"R14: the session of {self.name} was not durable")
+            may_recover = self.site.disk_loss_count or self.site.name in self._oracle.unproven_names
+            self._oracle.require(may_recover, f"R14: the session of {self.name} was not durable")
             self._world.counts["R16: session reopened"] += 1
             self._session.begin_reopen()
         await self._open_session()

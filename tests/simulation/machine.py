@@ -35,6 +35,16 @@ class SimulatedSigner:
         return signature == HubSignature(url.encode(), message)
 
 
+class SimulatedMemory:
+    data = b""
+
+    def read_bytes(self):
+        return self.data
+
+    def write_bytes(self, data):
+        self.data = data
+
+
 class Machine:
     def __init__(self, world, name, create_node, bootstrap_settings):
         self.name = name
@@ -44,6 +54,8 @@ class Machine:
         self.clock_offset = 0.0
         self.relay_fault = None  # One of RELAY_FAULTS.
         self.backup = None
+        self.memory = SimulatedMemory()
+        self.is_disabled = False  # It ignores `start`.
         self.process = None
         self.node = None  # Set while the node accepts requests.
         self._world = world
@@ -54,7 +66,7 @@ class Machine:
         self._inspection_connection = None
 
     def start(self):
-        if self.process is None and self.name in self._world.machines:
+        if self.process is None and not self.is_disabled and self.name in self._world.machines:
             self.process = Process(self._world.loop, self.name)
             self.process.start_task(self._run_node(self.process))
 
@@ -68,6 +80,7 @@ class Machine:
                 connection.close()
         self.process = self.node = self._database = self._inspection_connection = None
         if loses_power:
+            self.memory = SimulatedMemory()
             for directory in (self.disk.durable, self.disk.cache):
                 directory.lose_power(self._world.get_generator("power loss", self.name))
 
@@ -171,4 +184,5 @@ class Machine:
             signer=SimulatedSigner(self.name),
             get_wall_time=lambda: 1.8e9 + world.loop.time() + self.clock_offset,
             random=random.Random(world.get_generator("process", self.name).random()),
+            seal_file=self.memory,
         )

@@ -4,10 +4,11 @@ import math
 from collections import defaultdict
 
 from replayhub.catalog.database import DatabaseDamagedError
-from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get_kind
+from replayhub.catalog.records import Dot, Kind, Prune, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
 from replayhub.errors import UnavailableError
+from replayhub.site.site import Site
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.quorum import ConfirmChanges
 from replayhub.transport.messages.sync import Sync, SyncResponse
@@ -37,14 +38,20 @@ def list_covered_ids(dots_by_id, heads):
     return {key for key, dots in dots_by_id.items() for stream, sequence in dots if heads.get(stream, 0) >= sequence}
 
 
+def is_presuming(node):
+    return isinstance(node, Site) and node.is_ready and node.cursors.is_presuming
+
+
 class Oracle:
     def __init__(self, world):
         self.payloads = {}
         self.upload_sizes = defaultdict(list)  # By ID: the size of the stored file in each upload.
         self.saved_ids = set()
         self.pruned_ids = set()  # In effect on some node.
+        self.discarded_ids = set()  # A script has asked a site to delete them.
         self.confirmed_pruned_ids = set()  # A hub has reported that a majority stores their prunes.
         self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
+        self.unproven_names = set()  # Sites that began a recovery only because they had no seal (Q7).
         self.unconfirmed_end_times = {}  # By node name: when its latest rollback check ended, or infinity.
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.has_unrepaired_loss = False
@@ -79,12 +86,12 @@ class Oracle:
         return min([*map(self.count_copies, live_ids), *record_counts], default=2)
 
     def attach_node(self, machine, node):
-        checked_state, required_ids = None, set(self.confirmed_pruned_ids) if machine.is_hub else None
+        checked_state, required_ids = None, set(self.confirmed_pruned_ids)
         removals = []  # The requests in progress. A refused one creates no record, so it gives no consent.
 
         def check_step():
             nonlocal checked_state, required_ids
-            if required_ids and node.quorum.has_complete_read:
+            if required_ids and (node.quorum.has_complete_read if machine.is_hub else is_presuming(node)):
                 self._check_confirmed_prunes(node, required_ids)
                 required_ids = None
             if checked_state != (
@@ -122,10 +129,17 @@ class Oracle:
             finally:
                 removals.remove(request)
 
+        async def begin_recovery(cause, begin=node.disk.begin_recovery):
+            if "could rule out a rollback" in cause:
+                self._world.counts["Q7: unproven start"] += 1
+                self.unproven_names.add(node.name)
+            await begin(cause)
+
         # A crash between a commit and its callbacks leaves a prune in effect that `record_prunes` never saw.
         for (body,) in machine.query(EFFECTIVE_PRUNES_SQL, Kind.PRUNE):
             self.pruned_ids.update(segment_id for segment_id in self.payloads if bytes.fromhex(segment_id) in body)
         node.handle_request = handle_request
+        node.disk.begin_recovery = begin_recovery
         machine.process.after_step = check_step
         node.catalog.prune_listeners.append(record_prunes)
         node.catalog.append_records = append_records
@@ -133,6 +147,13 @@ class Oracle:
             self._world.counts["R12: hub recovers" if machine.is_hub else "R16: site recovers"] += 1
         elif machine.is_hub:
             self._world.counts["R11: hub starts"] += 1
+
+    def may_repeat_segment(self, site, segment_id):
+        """Q6: a presuming site that lacks one of a segment's two adds cannot tell that a cursor covers the other."""
+        if not (site.node and site.node.cursors.is_presuming):
+            return False
+        known_flags = {site.node.catalog.is_in_effect(Dot(*dot)) for dot in self._add_dots[segment_id]}
+        return known_flags == {False, True}
 
     def _check_confirmed_prunes(self, node, required_ids):
         self._world.counts["Q3: complete read after a confirmed prune"] += 1
@@ -161,6 +182,9 @@ class Oracle:
         self._shown_ids[node.name] |= live_ids
         self._shown_pruned_ids[node.name] |= pruned_ids
         self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
+        if is_presuming(node):
+            self._world.counts["Q6: presuming"] += 1
+            return  # Q6: it may lack what only absent hubs store, until its presumption ends.
         if node.name in self.undetected_rollback_names:
             try:
                 node.check_disk_confirmed()
@@ -248,7 +272,7 @@ class Oracle:
             self._world.counts["R7: damaged file removed"] += 1
         elif segment_id in self.pruned_ids:
             self._world.counts["R5: pruned file deleted"] += 1
-        elif inode.is_synced:
+        elif inode.is_synced and (machine.is_hub or segment_id not in self.discarded_ids):
             self._world.counts["R6: surplus evicted"] += machine.is_hub
             self.require(
                 self.count_copies(segment_id) >= self.required_copy_count,

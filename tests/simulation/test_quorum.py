@@ -8,7 +8,7 @@ import pytest
 from replayhub.catalog.settings import VoterSet
 from replayhub.errors import UnavailableError
 from replayhub.hub.quorum.voter_changes import VoterChanges
-from replayhub.hub.quorum.voter_sets import find_installed_set, list_voter_sets
+from replayhub.node.voter_sets import find_installed_set, list_voter_sets
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.quorum import ConfirmChanges
 from replayhub.transport.messages.status import ListSegments
@@ -110,7 +110,7 @@ def test_rebuilt_hub_is_no_evidence_for_the_recovery_of_a_site():
         await restart_hub(world, rebuilt_hub, "rebuild")
         site.start()
         await asyncio.sleep(START_SECONDS)
-        assert site.node.recovery.list_awaited_hubs() == [rebuilt_hub.name, absent_hub.name]
+        assert site.node.recovery.coverage.list_awaited_hubs() == [rebuilt_hub.name, absent_hub.name]
 
     run_script(script, hub_count=6, site_count=1)
 

@@ -54,12 +54,14 @@ def test_hub_without_a_report_copies_it_without_a_recovery(world):
 
 
 def discard_without_hubs(world, monkeypatch, absent_hubs):
-    """Confirm a discard while the site has no link to `absent_hubs`, and stop the site."""
+    """Discard a segment while the site has no link to `absent_hubs`, and stop the site."""
     monkeypatch.setattr("replayhub.site.outbox.uploader.Uploader._list_hubs", lambda _self: [])
     segment_id = world.open_agent().publish(create_arrays(), "liver").segment_id
     world.advance_time(MIRROR_SECONDS)
     world.network.refused_pairs.update((world.site.name, hub.name) for hub in absent_hubs)
-    assert world.call_node(world.site, DiscardOutbox([segment_id])).needs_prune_ids == []
+    has_majority = 2 * len(absent_hubs) < len(world.hubs)
+    result = world.call_node(world.site, DiscardOutbox([segment_id]))
+    assert (result.discarded_ids, result.needs_prune_ids) == ([segment_id], [] if has_majority else [segment_id])
     world.site.crash()
     assert not any(get_report(world, hub).discards for hub in absent_hubs)
 

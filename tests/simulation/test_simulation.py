@@ -10,6 +10,7 @@ import pytest
 from replayhub.errors import UnavailableError
 from replayhub.site.site import Site
 from tests.mutants import create_mutant_environment
+from tests.simulation.minority import run_minority_simulation
 from tests.simulation.oracle import ViolationError
 from tests.simulation.world import run_simulation
 
@@ -33,6 +34,12 @@ def test_promises_hold_under_faults(seed, caplog):
 def test_promises_hold_in_a_network_that_starts_with_two_hubs(seed, caplog):
     caplog.set_level(logging.CRITICAL)
     assert run_simulation(seed, hub_count=2)["R4: saved"] > 0
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_nodes_start_while_two_of_six_hubs_are_down(seed, caplog):
+    caplog.set_level(logging.CRITICAL)
+    assert run_minority_simulation(seed)["R4: saved"] > 0
 
 
 def test_a_run_fails_if_sites_refuse_every_publication(monkeypatch):

@@ -70,9 +70,10 @@ def test_wiped_added_hub_is_no_witness_for_a_site(world):
     assert added_hub.node.is_ready
     world.hubs[2].crash()
     added_hub.replace_disk()
+    world.site.crash(loses_power=True)  # Its seal would replace a witness.
     for machine in (added_hub, added_hub, world.site):
         restart_machines(world, [machine])
-    assert not world.site.node.is_ready
+    assert world.site.node.cursors.is_presuming
 
 
 @pytest.mark.parametrize("world", [2], indirect=True)

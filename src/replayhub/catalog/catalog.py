@@ -16,6 +16,7 @@ from replayhub.catalog.merge_monitor import MergeMonitor
 from replayhub.catalog.records import Add, Dot, Kind, Run, count_ids, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import Setting
 from replayhub.catalog.validation import validate_run
+from replayhub.catalog.vectors import Heads
 from replayhub.catalog.view import CatalogView, Lookup, Totals
 
 MIN_BULK_ID_COUNT = 8192  # Only a node that is catching up requests batches of this size.
@@ -127,6 +128,16 @@ class Catalog(CatalogView):
                 others = self.look_up([add.id], transaction, skip_damaged_adds=True).adds.get(add.id, {}).values()
                 self._adjust_totals(transaction, [Totals.from_adds(others)], [Totals.from_adds([add, *others])])
                 self._apply_records(transaction, Kind.ADD, {position: records[position]})
+
+    async def reserve_positions(self, heads: Heads) -> None:
+        """Give the dots up to `heads` the positions that their records will have."""
+
+        def write_streams(transaction: Transaction) -> None:
+            for stream in heads:
+                self._write_heads(transaction, stream, *self._open_stream(transaction, stream))
+
+        await self.database.write(write_streams)
+        self.reserved_heads |= {key: max(head, self.reserved_heads.get(key, 0)) for key, head in heads.items()}
 
     def _open_stream(self, transaction: Transaction, stream: int) -> tuple[int, int]:
         """Return the stored and the effective head of `stream`, and give it a local number if it is new."""

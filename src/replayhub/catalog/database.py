@@ -141,6 +141,7 @@ class Database(Reader):
         A database with fewer commits than `min_commit_count` raises MissingCommitsError.
         """
         self.runner = TimedRunner(run_blocking)
+        self.after_commit: Callable[[], None] = lambda: None  # Precedes the callbacks and results of its operations.
         self._record_commit = record_commit
         self._release_reserve = release_reserve
         self._queue: list[_Write] = []
@@ -338,6 +339,7 @@ class Database(Reader):
             raise
         self._connection.execute("ROLLBACK")
         self.commit_count = commit_count
+        self.after_commit()
 
     def _record_wal_size(self, _connection: apsw.Connection, _name: str, page_count: int) -> int:
         self._wal_page_count = page_count

@@ -10,12 +10,16 @@ from typing import Annotated, Literal, NamedTuple
 import msgspec
 
 from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import ID_BYTES, Add, Kind, SequenceNumber, StreamId, get_kind, pack_ids
+from replayhub.catalog.vectors import Heads, count_missing
 from replayhub.catalog.view import CatalogView
 from replayhub.errors import InvalidCheckpointError, LimitExceededError
 from replayhub.names import MAX_NAME_LENGTH
 
 MAX_FILTER_PAIR_COUNT = 1024
+MAX_RESERVED_STREAM_COUNT = 1024
+MAX_RESERVED_COUNT = 2**24
 MAX_PORTABLE_BYTES = 16 * 1024 * 1024
 MAX_PORTABLE_LIST_LENGTH = 2**18  # Of streams, and of tasks. An empty list takes 1 byte encoded, and 64 decoded.
 
@@ -159,7 +163,7 @@ class _PortableDotSet(msgspec.Struct, array_like=True):
 
 def export_dot_set(catalog: CatalogView, dot_set: DotSet) -> bytes:
     """Encode `dot_set` by dots, so that any node of the network can read it."""
-    streams = sorted(catalog.get_heads(Kind.ADD))
+    streams = catalog.list_streams(Kind.ADD)
 
     def encode_runs(positions: BitMap64) -> _RunLengths:
         boundaries = {stream: [1] for stream in streams}
@@ -177,19 +181,35 @@ def export_dot_set(catalog: CatalogView, dot_set: DotSet) -> bytes:
 
 
 def import_dot_set(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
-    """Return the part of an exported set that `catalog` covers, and whether that is all of it."""
+    """Return the part of an exported set that `catalog` covers or has reserved, and whether that is all of it."""
+    dot_set, unknown_heads = _import_portable(catalog, data)
+    return dot_set, not unknown_heads
+
+
+async def reserve_unknown_dots(catalog: Catalog, data: bytes) -> None:
+    """Q5: make `import_dot_set` keep the adds of an exported set that only absent hubs may have."""
+    heads = {key: head for key, head in _import_portable(catalog, data)[1].items() if get_kind(key) == Kind.ADD}
+    reserved = catalog.reserved_heads | heads
+    if len(reserved) > MAX_RESERVED_STREAM_COUNT or count_missing(catalog.vector.heads, reserved) > MAX_RESERVED_COUNT:
+        raise InvalidCheckpointError("The cursor names too many segments that no reachable hub knows.")
+    if heads:
+        await catalog.reserve_positions(heads)
+
+
+def _import_portable(catalog: CatalogView, data: bytes) -> tuple[DotSet, Heads]:
+    """Also return the last dots that were omitted."""
     try:
         return _decode_portable(catalog, data)
     except (zlib.error, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidCheckpointError(f"The cursor is damaged: {error}.") from error
 
 
-def _decode_portable(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
+def _decode_portable(catalog: CatalogView, data: bytes) -> tuple[DotSet, Heads]:
     decompressor = zlib.decompressobj()
     portable = msgspec.msgpack.decode(decompressor.decompress(data, MAX_PORTABLE_BYTES), type=_PortableDotSet)
     if not decompressor.eof:
         raise InvalidCheckpointError("The cursor is damaged: it is truncated.")
-    is_covered = True
+    unknown_heads: Heads = {}
 
     @functools.cache
     def find_replacements() -> dict[int, dict[int, int]]:
@@ -200,15 +220,16 @@ def _decode_portable(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
         return replacements
 
     def decode_runs(run_lengths: _RunLengths) -> BitMap64:
-        nonlocal is_covered
         positions = BitMap64()
         for stream, lengths in zip(portable.streams, run_lengths, strict=False):
             head = catalog.vector.heads.get(stream, 0) if get_kind(stream) == Kind.ADD else 0
+            last_known = max(head, catalog.reserved_heads.get(stream, 0))
             boundaries, unknown_sequences = itertools.accumulate(lengths), BitMap64()
             for last_absent, last_present in zip(boundaries, boundaries, strict=False):
-                is_covered &= last_present <= head
-                if last_absent < head:
-                    run = catalog.get_positions(stream, last_absent + 1, min(last_present, head))
+                if last_present > last_known:
+                    unknown_heads[stream] = max(last_present, unknown_heads.get(stream, 0))
+                if last_absent < last_known:
+                    run = catalog.get_positions(stream, last_absent + 1, min(last_present, last_known))
                     positions.add_range(run.start, run.stop)
                 if last_present > max(last_absent, head) and stream in find_replacements():
                     unknown_sequences.add_range(max(last_absent, head) + 1, last_present + 1)
@@ -220,4 +241,4 @@ def _decode_portable(catalog: CatalogView, data: bytes) -> tuple[DotSet, bool]:
     by_task = {
         task: decode_runs(msgspec.msgpack.decode(raw, type=_RunLengths)) for task, raw in portable.by_task.items()
     }
-    return DotSet(decode_runs(portable.any_task), by_task, _unpack_ids(portable.packed_ids)), is_covered
+    return DotSet(decode_runs(portable.any_task), by_task, _unpack_ids(portable.packed_ids)), unknown_heads

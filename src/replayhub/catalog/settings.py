@@ -8,6 +8,8 @@ import msgspec
 
 from replayhub.segment.header import Column
 
+FIRST_VOTER_SET_NAME = "first"
+
 Role = Literal["agent", "invitee", "site", "hub", "operator"]
 AccessState = Literal["active", "suspended", "revoked"]
 ValueLimit = (
@@ -56,7 +58,12 @@ class VoterSet(Setting, frozen=True, kw_only=True):
     @classmethod
     def create_first(cls, members: Iterable[HubMember]) -> "VoterSet":
         """Return the voters of a new network, which has no records to transfer."""
-        return cls(name="first", epoch=0, hub_names=tuple(sorted(item.name for item in members)), is_installed=True)
+        return cls(
+            name=FIRST_VOTER_SET_NAME,
+            epoch=0,
+            hub_names=tuple(sorted(item.name for item in members)),
+            is_installed=True,
+        )
 
     @property
     def order(self) -> tuple[int, str]:
@@ -166,6 +173,16 @@ class SiteRegistration(Setting, frozen=True, kw_only=True):
     disk_generation: int
 
 
+class SiteEpoch(Setting, frozen=True, kw_only=True):
+    """Orders a site's starts from a majority (Q3). After a recovery, `number` is its `recovery_count`."""
+
+    number: int
+
+    @property
+    def finality(self) -> int:
+        return self.number
+
+
 class ColumnSchema(msgspec.Struct, frozen=True):
     dtype: str  # As in a segment header, such as "F32".
     shape: tuple[int | None, ...] = ()  # Of one row. None allows any length.
@@ -237,6 +254,7 @@ AnySetting = (
     | RetentionLimit
     | Credential
     | SiteRegistration
+    | SiteEpoch
 )
 HUB_BOOTSTRAP_TYPES = (HubMember, VoterSet, Credential, RenewedToken, SiteAccess)  # Needed before a hub's first sync.
 S = TypeVar("S", bound=Setting)

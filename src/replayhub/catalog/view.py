@@ -75,6 +75,7 @@ class CatalogView:
         self.pending_heads: Heads = {}  # Streams with records that only this hub is known to store.
         self.add_positions = BitMap64()  # Every add in effect, collected or not.
         self.damaged_positions = BitMap64()
+        self.reserved_heads: Heads = {}  # Q5: adds that a site's cursors name, which may be only on absent hubs.
         self._stream_numbers: dict[int, int] = {}
         self._stream_ids: dict[int, int] = {}
         for stream_row in database.query("SELECT number, id, stored_head, effective_head FROM streams ORDER BY number"):
@@ -100,6 +101,10 @@ class CatalogView:
 
     def get_heads(self, kind: Kind) -> Heads:
         return {stream: head for stream, head in self.vector.heads.items() if get_kind(stream) == kind}
+
+    def list_streams(self, kind: Kind) -> list[int]:
+        """Return the streams that have positions, including those without a record in effect."""
+        return sorted(stream for stream in self._stream_numbers if get_kind(stream) == kind)
 
     def get_positions(self, stream: int, first_sequence: int, last_sequence: int) -> range:
         start = self.get_position(Dot(stream, first_sequence))

@@ -124,7 +124,12 @@ def remove_hub(
     membership.update_admin_kit(client, kit_path)
     next_step = "'replayhub verify' shows when two copies are restored." if is_dead else "Its process can be stopped."
     print_result({"name": name, "state": "removed"}, f"{name} is removed. {next_step}", as_json=as_json)
-    membership.confirm_member(client, name)
+    try:
+        membership.confirm_member(client, name)
+    except UnavailableError as error:
+        if not abandon_last_copies:
+            raise
+        click.echo(str(error), err=True)  # A lost majority returns only with the removal of further hubs.
 
 
 @command.command("cancel-drain")

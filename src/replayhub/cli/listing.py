@@ -116,12 +116,21 @@ def iterate_selected_pages(
 def _iterate_possible_matches(hub: HubConnection, segment_filter: SegmentFilter) -> Iterator[list[SegmentEntry]]:
     """Yield the matches in pages, and then the segments for which it is uncertain whether their time matches."""
     if segment_filter.since is None and segment_filter.until is None:
-        yield from (page.segments for page in prefetch_pages(hub.call, ListSegments(segment_filter)))
+        yield from _iterate_entries(hub, ListSegments(segment_filter))
         return
     seen_ids = SegmentIdSet()  # A segment with two adds can be in both listings.
     for item in (segment_filter, replace(segment_filter, is_time_uncertain=True)):
-        for page in prefetch_pages(hub.call, ListSegments(item, may_omit_uncertain=True)):
-            yield [entry for entry in page.segments if seen_ids.add_id(entry.id)]
+        for entries in _iterate_entries(hub, ListSegments(item, may_omit_uncertain=True)):
+            yield [entry for entry in entries if seen_ids.add_id(entry.id)]
+
+
+def _iterate_entries(hub: HubConnection, request: ListSegments) -> Iterator[list[SegmentEntry]]:
+    absent_names: set[str] = set()
+    for page in prefetch_pages(hub.call, request):
+        absent_names.update(page.absent_hubs)
+        yield page.segments
+    if absent_names and not request.filter.is_time_uncertain:
+        click.echo(f"{hub.name} omits any segments that only {', '.join(sorted(absent_names))} know.", err=True)
 
 
 def _format_entry(entry: SegmentEntry) -> str:

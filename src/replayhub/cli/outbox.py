@@ -234,7 +234,7 @@ def _describe_result(result: DiscardResult) -> str:
     lines = [f"Discarded {format_count(len(result.discarded_ids), 'segment')}."]
     if result.needs_prune_ids:
         lines += [
-            "These may have reached a hub, or could from a restored backup, since two hubs do not store the discard.",
+            "These may have reached a hub, or could from a restored backup, since no majority stores the discard.",
             "To recall them, an operator must run 'replayhub prune ID...':",
         ]
     return "\n".join(lines + result.needs_prune_ids)

@@ -218,6 +218,8 @@ def _find_site_problems(
         yield f"{describe_abandonment(site)} {ABANDONMENT_REMEDY}"
     if site.storage_faults:
         yield f"{site.name} has a storage fault. {' '.join(site.storage_faults)}"
+    if site.unread_hubs:
+        yield f"{site.name} marks every delivery as redelivered, and waits for {', '.join(site.unread_hubs)}."
     if site.mirror_error:
         yield f"{site.name} cannot mirror its cursors. {site.mirror_error}"
     if site.held_count:

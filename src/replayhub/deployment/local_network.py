@@ -16,6 +16,7 @@ from replayhub.catalog.settings import HubMember, Settings
 from replayhub.deployment.config import PARENT_PIPE_VARIABLE, NodeDirectory
 from replayhub.deployment.provision import ADMIN_KIT_NAME
 from replayhub.errors import ConfigurationError, ReplayHubError, UnavailableError, WaitTimeoutError
+from replayhub.store.shared_memory import get_seal_path
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.status import GetStatus
@@ -126,6 +127,9 @@ class LocalNetwork:
             node.request_stop()
         for node in self.nodes.values():
             node.stop()
+            if node.role == "site":  # Its hubs stop too, so the seal would only occupy memory.
+                with contextlib.suppress(ConfigurationError, OSError):
+                    get_seal_path(NodeDirectory(node.directory).load_identity().network_id, node.name).unlink()
 
     def start_nodes(self) -> None:
         """Start every node that is not running, and wait until all are ready."""

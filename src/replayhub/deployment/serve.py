@@ -54,6 +54,7 @@ from replayhub.store.data_directory import DataDirectory
 from replayhub.store.disk import DiskVolume
 from replayhub.store.leases import DirectoryLeases
 from replayhub.store.line_file import LineFile
+from replayhub.store.shared_memory import get_seal_path, open_shared_memory
 from replayhub.store.volume import DiskError
 from replayhub.store.zstd_contexts import release_idle_contexts
 from replayhub.transport.application import Application
@@ -185,7 +186,9 @@ class _NodeProcess:
         self._directory = directory
         self._dialer = dialer
         self._data = DataDirectory(directory.data_path, rebuild=rebuild)
-        self._ownership = Ownership(directory.data_path, directory.load_identity())
+        identity = directory.load_identity()
+        self._ownership = Ownership(directory.data_path, identity)
+        self._seal_path = get_seal_path(identity.network_id, identity.name)
         self._damaged_database = DamagedDatabase(directory.data_path, self._ownership.owner)
         self._relay_endpoint: RelayEndpoint | None = None
 
@@ -248,6 +251,8 @@ class _NodeProcess:
                         node.start_task(measure_loop_lag(metrics.loop_lag))
                         gc.freeze()  # Full collections would otherwise traverse every imported module.
                         await self._wait_for_stop_or_deletion(stop_requested)
+                    if isinstance(node, Site) and stop_requested.is_set():
+                        await node.recovery.deposit_seal()
             except* DatabaseDamagedError as group:
                 path = self._quarantine_database()
                 logger.error("The catalog is damaged (%s). It was moved to %s.", group.exceptions[0], path)
@@ -335,6 +340,7 @@ class _NodeProcess:
         with (
             contextlib.closing(self._open_database()) as database,
             contextlib.closing(DirectoryLeases(cache_volume.root)) as cache_leases,
+            contextlib.nullcontext() if self._ownership.is_hub else open_shared_memory(self._seal_path) as seal_file,
         ):
             self._ownership.check_database(database)
             restore_quarantined_files(durable_volume, None if self._ownership.is_hub else read_unsaved_sizes(database))
@@ -356,4 +362,5 @@ class _NodeProcess:
                 damaged_database=self._damaged_database,
                 egress_log=LineFile(self._directory.egress_log_path),
                 cache_leases=cache_leases,
+                seal_file=seal_file,
             )

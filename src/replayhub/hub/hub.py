@@ -24,6 +24,7 @@ from replayhub.hub.catalog.schema_requests import SchemaRequests
 from replayhub.hub.membership import changes
 from replayhub.hub.membership.recall_requests import RecallRequests
 from replayhub.hub.quorum.quorum_sync import QuorumSync
+from replayhub.hub.quorum.site_starts import SiteStarts
 from replayhub.hub.quorum.voter_changes import VoterChanges
 from replayhub.hub.recovery.disk_gossip import DiskGossip
 from replayhub.hub.recovery.disk_states import ProgressFilter
@@ -125,7 +126,7 @@ class Hub(Node):
         self.census = Census(self, self.replicas.index, self.surveyor, topology, self.scrubber.adopt_all_files)
         self.task_monitor = TaskMonitor()
         self.reports = SiteReports(self, self.author)
-        self.report_copier = ReportReplicator(self, self.reports)
+        self.report_copier = ReportReplicator(self, self.reports, lambda: self.quorum.has_complete_read)
         self.readiness = Readiness(self, self.scrubber.adopt_all_files, self.report_copier.restore_reports)
         self.disk_gossip = DiskGossip(self, self.sync.check_peer_access)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
@@ -162,6 +163,7 @@ class Hub(Node):
             self.scheduler,
             self.environment.run_blocking,
         )
+        starts = SiteStarts(self.catalog, self.disk, self.quorum, self.author, self.reports, self.report_copier)
         serve = self._create_serving_route
         return {
             batch.ReadSegmentBatch: Route(HUBS + SITES, batches.handle_read, needs_readiness=False),
@@ -181,6 +183,9 @@ class Hub(Node):
             replication.ListUnavailableSegments: serve(HUBS + SITES + OPERATORS, self.unavailable_lists.handle_list),
             quorum.JoinQuorum: Route(HUBS, self.quorum.handle_join),
             quorum.ConfirmChanges: Route(OPERATORS, self.quorum.handle_confirm, needs_readiness=False),
+            quorum.ReadSiteState: serve(SITES, starts.handle_read),
+            quorum.StoreSeal: serve(SITES, starts.handle_store_seal),
+            quorum.ConfirmSiteEpoch: serve(SITES, starts.handle_confirm_epoch),
             ConfirmCurrentCaps: Route(HUBS, self.retention.caps.handle_confirm_caps),
             PrepareCapPrune: Route(HUBS, self.retention.quorum.handle_prepare),
             AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
@@ -324,6 +329,7 @@ class Hub(Node):
             is_unconfirmed=not self.rollback_check.is_confirmed,
             is_salvaging=self.disk.is_recovering and self.readiness.salvage.is_pending,
             is_joining=self.readiness.is_joining(),
+            report_state=self.report_copier.get_voter_state(),
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),
             unreachable_hubs=self.links.list_unreachable_names(),

@@ -72,6 +72,10 @@ class DiskIdentity:
         """Return whether a hub has shown a generation with which no process of this disk started."""
         return not all(map(self.has_started_with, self._state.superseded_generations))
 
+    def is_first_process(self) -> bool:
+        """Return whether neither this disk nor a hub has shown an earlier process of this node."""
+        return len(self._state.starts) == 1 and not self.has_replaced_disk()
+
     def has_started_with(self, generation: int) -> bool:
         """Return whether a process, this one included, found `generation` on this disk at its start."""
         return any(start.generation == generation for start in self._state.starts)
@@ -105,6 +109,11 @@ class DiskIdentity:
             last_commit_count = start.commit_count
         # An unknown process belongs to this history only if it ended before the first recorded start.
         return version.generation == self._state.starts[0].generation and version.commit_count <= last_commit_count
+
+    def continues_version(self, version: DiskVersion) -> bool:
+        """Return whether `version` is of the previous process, and this disk holds it."""
+        is_previous = any(start.incarnation == version.incarnation for start in self._state.starts[-2:-1])
+        return is_previous and version.generation == self.generation and self.contains_version(version)
 
     async def check_witness(self, witnessed: DiskVersion | None, witness_name: str) -> None:
         """Start to recover if any node has seen commits of this generation that the disk does not hold."""

@@ -57,6 +57,14 @@ class LeaseLocks(Protocol):
     def release_lease(self, number: int) -> None: ...
 
 
+class VolatileFile(Protocol):
+    """A few bytes in the host's memory, which outlast a process. No method blocks or fails."""
+
+    def read_bytes(self) -> bytes: ...
+
+    def write_bytes(self, data: bytes) -> None: ...
+
+
 @dataclass(frozen=True)
 class Environment:
     database: Database
@@ -74,6 +82,7 @@ class Environment:
     damaged_database: SalvageSource | None = None  # None if a damaged database is deleted instead of kept.
     egress_log: LineLog | None = None  # A site records its uploads there. It outlasts the loss of the data directory.
     cache_leases: LeaseLocks | None = None  # On the root of `cache_volume`.
+    seal_file: VolatileFile | None = None  # Of a site (Q7).
 
     def create_nonce(self) -> int:
         return self.random.randrange(1, 2**63)

@@ -58,6 +58,11 @@ class RollbackCheck:
         excluded_names = self._witness_names | self._skipped_names
         return [link.name for link in self._links if link.name not in excluded_names]
 
+    def confirm_by_majority(self) -> None:
+        """Q3: await no further hub. The caller has had a complete read, and has proven or recovered the disk."""
+        self.is_confirmed = True
+        self._links.changed.notify()
+
     def skip_hubs(self, hub_names: set[str]) -> None:
         """Do not await `hub_names`. The caller must know that their answers are no longer required."""
         if not hub_names <= self._skipped_names:

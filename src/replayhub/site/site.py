@@ -45,7 +45,6 @@ from replayhub.site.outbox.receipt_requests import ReceiptRequests
 from replayhub.site.outbox.unchecked_publications import UncheckedPublications
 from replayhub.site.outbox.upload_policy import Egress
 from replayhub.site.outbox.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
-from replayhub.site.recovery.cursor_merge import CursorMerger
 from replayhub.site.recovery.procedure import SiteRecovery, is_registered
 from replayhub.site.relay.announcer import RelayAnnouncer
 from replayhub.site.relay.discovery import RelayDiscovery
@@ -126,7 +125,7 @@ class Site(Node):
         self.unchecked_publications = UncheckedPublications(self, self.outbox, self.discarder)
         self.recovery = SiteRecovery(
             self,
-            CursorMerger(self.catalog, self.disk, self.cursors),
+            self.cursors,
             self.mirror,
             self.discarder,
             self.agent_tokens,
@@ -214,6 +213,7 @@ class Site(Node):
             self.rollback_check.run(self._is_best_witness, max_unanswered_count=1),
             self.links.run_for_each(self.rollback_check.relay_through_hub),
             repeat_forever(self.recovery.maintain_registration),
+            repeat_forever(self.recovery.start_by_majority),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
             repeat_forever(self.unchecked_publications.delete_checked),
@@ -250,18 +250,18 @@ class Site(Node):
 
     def get_not_ready_reason(self) -> str | None:
         if self.disk.is_recovering:
-            awaited_names = ", ".join(self.recovery.list_awaited_hubs()) or "none"
-            if names := ", ".join(self.recovery.list_unconfirmed_hubs()):
+            awaited_names = ", ".join(self.recovery.coverage.list_awaited_hubs()) or "none"
+            if names := ", ".join(self.recovery.coverage.list_unconfirmed_hubs()):
                 return (
-                    f"is recovering, and must catch up with all hubs, because the rollback check of {names} lacks "
-                    f"answers. Start or remove the hubs that are down. Outstanding: {awaited_names}"
+                    f"is recovering, and must catch up with a majority of the hubs. The rollback check of {names} "
+                    f"lacks answers. Start or remove the hubs that are down. Outstanding: {awaited_names}"
                 )
-            return f"is recovering, and must catch up with all hubs but one. Outstanding: {awaited_names}"
+            return f"is recovering, and must catch up with a majority of the hubs. Outstanding: {awaited_names}"
         if not self.rollback_check.is_complete:
             return "is starting, and has yet to ask a hub whether its disk was rolled back"
         if not self.rollback_check.is_confirmed:
             names = ", ".join(self.rollback_check.list_unanswered_hubs()) or "none"
-            return f"is starting, and must ask all hubs but one whether its disk was rolled back. Outstanding: {names}"
+            return f"is starting, and must ask a majority of the hubs whether it was rolled back. Outstanding: {names}"
         return None
 
     def get_hub_state(self) -> None:
@@ -356,7 +356,12 @@ class Site(Node):
     async def _handle_list_segments(self, _principal: Principal, request: status.ListSegments) -> status.SegmentPage:
         if request.hub:
             return await self.links.get_link(request.hub).channel.call(request)
-        return self.list_segments(request)
+        page = self.list_segments(request)
+        page.absent_hubs = self._list_unread_hubs()
+        return page
+
+    def _list_unread_hubs(self) -> list[str]:
+        return self.recovery.coverage.list_awaited_hubs() if self.cursors.is_presuming else []
 
     async def _handle_get_status(
         self, _principal: Principal, request: status.GetStatus
@@ -379,7 +384,8 @@ class Site(Node):
         return status.SiteStatus(
             **self.get_common_status(),
             state="recovering" if self.disk.is_recovering else "ready" if has_started else "starting",
-            waiting_for=self.recovery.list_awaited_hubs() if self.disk.is_recovering else unanswered_names,
+            waiting_for=self.recovery.coverage.list_awaited_hubs() if self.disk.is_recovering else unanswered_names,
+            unread_hubs=self._list_unread_hubs(),
             outbox_count=len(self.outbox.entries),
             outbox_bytes=self.outbox.used_bytes,
             outbox_faults=self.outbox_monitor.get_faults(),

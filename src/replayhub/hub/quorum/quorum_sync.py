@@ -13,10 +13,11 @@ from replayhub.catalog.vectors import Heads, covers
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
 from replayhub.hub.quorum.forwarding import collect_answers, relay_request
-from replayhub.hub.quorum.voter_sets import Purpose, find_installed_set, is_sync_complete
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.node.links import HubLinks
-from replayhub.transport.messages.quorum import ConfirmChanges, JoinQuorum, QuorumAnswer, VoterState
+from replayhub.node.voter_sets import Purpose, find_installed_set, is_sync_complete
+from replayhub.transport.messages.quorum import ConfirmChanges, JoinQuorum, QuorumAnswer
+from replayhub.transport.messages.sync import VoterState
 from replayhub.transport.service import Principal
 
 STORE_TIMEOUT_SECONDS = 1.0  # A forwarded request waits twice within the timeout of its sender.

@@ -14,8 +14,8 @@ from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.settings import VoterSet
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.quorum.quorum_sync import QuorumSync
-from replayhub.hub.quorum.voter_sets import has_quorum, list_eligible_names, list_voter_sets
 from replayhub.node.placement import COPY_COUNT
+from replayhub.node.voter_sets import has_quorum, list_eligible_names, list_voter_sets
 
 TAKEOVER_DELAY_SECONDS = 1.0  # For each voter with an earlier name.
 RETRY_SECONDS = 2.0

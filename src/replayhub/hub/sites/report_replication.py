@@ -2,23 +2,40 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
 
 from replayhub.concurrency import gather_all
 from replayhub.errors import ReplayHubError
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
+from replayhub.node.voter_sets import find_installed_set, is_sync_complete
 from replayhub.transport.messages.replication import CopySiteReport
+from replayhub.transport.messages.sync import VoterState
 
 logger = logging.getLogger(__name__)
 
 RETRY_SECONDS = 5.0
+STARTUP_RETRY_SECONDS = 1.0
 
 
 class ReportReplicator:
-    def __init__(self, node: Node, reports: SiteReports) -> None:
+    def __init__(self, node: Node, reports: SiteReports, has_complete_read: Callable[[], bool]) -> None:
         self._node = node
         self._reports = reports
+        self._has_complete_read = has_complete_read
+        self._copied_states: dict[str, tuple[int, VoterState]] = {}  # By peer: this disk's generation, and its state.
+        self._complete_generation: int | None = None
+
+    def get_voter_state(self) -> VoterState:
+        """Q1: a hub that may have lost a confirmed report has it again once it has copied those of a quorum."""
+        disk, settings = self._node.disk, self._node.catalog.settings
+        own_state: VoterState = "recovering" if disk.is_recovering else "starting"
+        if self._complete_generation != disk.generation and self._has_complete_read():
+            states = {name: state for name, (key, state) in self._copied_states.items() if key == disk.generation}
+            if is_sync_complete(settings, find_installed_set(settings), states | {self._node.name: own_state}, "read"):
+                self._complete_generation = disk.generation
+        return "started" if self._complete_generation == disk.generation else own_state
 
     async def restore_reports(self) -> None:
         """Call before a recovery ends, after which a peer may lose its disk. A failure does not delay that."""
@@ -29,20 +46,28 @@ class ReportReplicator:
         node = self._node
         copied_state: object = None
 
+        def get_peer_state() -> VoterState:
+            return link.state.report_state if link.state else "recovering"
+
         def get_state() -> object:
             members = [(member.name, member.state) for member in node.catalog.settings.list_members()]
             return link.session, node.disk.generation, members
 
         def is_due() -> bool:
-            return node.is_ready and link.is_up and copied_state != get_state()
+            if not ((node.is_ready or self._has_complete_read()) and link.is_up):
+                return False
+            has_progressed = self._copied_states.get(link.name) != (node.disk.generation, get_peer_state())
+            return copied_state != get_state() or (has_progressed and self.get_voter_state() != "started")
 
         while True:
             await node.links.changed.wait_until(is_due)
-            state = get_state()
+            state, session, entry = get_state(), link.session, (node.disk.generation, get_peer_state())
             if await self.copy_reports(link):
                 copied_state = state
+                if link.session == session:
+                    self._copied_states[link.name] = entry
             else:
-                await asyncio.sleep(RETRY_SECONDS)
+                await asyncio.sleep(RETRY_SECONDS if self.get_voter_state() == "started" else STARTUP_RETRY_SECONDS)
 
     async def copy_reports(self, link: HubLink) -> bool:
         """Store those reports of `link` that are later than this hub's. Return False if a retry may copy more."""

@@ -41,6 +41,7 @@ def count_uncommitted(catalog: CatalogView, cursor: Cursor, max_sample_size: int
     # An entry of `by_task` includes positions of other tasks and sites, so only their adds identify its members.
     differences = (positions - committed.by_task.get(key, BitMap64()) for key, positions in delivered.by_task.items())
     candidates = delivered.any_task.union(*differences) - committed.any_task - unfiltered
+    candidates &= catalog.add_positions
     step = max(1, math.ceil(len(candidates) / max_sample_size))
     bodies = catalog.read_intact([candidates[index] for index in range(0, len(candidates), step)])
     adds = [{position: decode_add(body)} for position, body in bodies.items() if body]

@@ -1,13 +1,15 @@
 """The durable cursor of each agent (R14, R15)."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field, replace
 
 import msgspec
 from blake3 import blake3
 
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.database import Database, Transaction
 from replayhub.catalog.dot_sets import DotSet
+from replayhub.catalog.records import Add
 from replayhub.concurrency import KeyedLock
 from replayhub.errors import AgentFencedError
 from replayhub.transport.messages.agent import OpenNumber
@@ -20,6 +22,7 @@ CREATE TABLE IF NOT EXISTS cursors (
 CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB NOT NULL, fenced BLOB NOT NULL);
 """
 WILDCARD_PREFIX = "*"  # Of an element of `fenced_session_ids` that is no session ID. A valid name cannot contain it.
+PRESUMPTION_KEY = "is_presuming"
 KNOWN_NAMES_KEY = "known_agent_names"
 REPORTED_CREATION_IDS_KEY = "reported_creation_ids"
 REMOVED_IDS_KEY_PREFIX = "removed_ids/"  # The agent name follows it.
@@ -139,7 +142,11 @@ class CursorStore:
         database.protect_table("removed_agents")
         self.locks = KeyedLock()  # Held from the read of a cursor until its replacement is stored.
         self.by_agent: dict[str, Cursor] = {}
+        # Q6: the site may have lost hand-overs of adds that it has yet to read again.
+        self.is_presuming = bool(database.get_value(PRESUMPTION_KEY, bool))
         self._database = database
+        data = database.get_value("presumed_handed", bytes)
+        self._presumed_handed = DotSet.deserialize(data) if data else DotSet()
         for agent, handed, delivered, committed, details in database.query("SELECT * FROM cursors"):
             dot_sets = DotSet.deserialize(handed), DotSet.deserialize(delivered), DotSet.deserialize(committed)
             other_fields = msgspec.structs.asdict(msgspec.msgpack.decode(details, type=_Details))
@@ -149,7 +156,9 @@ class CursorStore:
         """R16: a name that is new here may have been in use on a disk that was lost."""
         if cursor := self.by_agent.get(agent_name):
             return cursor
-        cursor = Cursor(agent_name, handed=self._get_presumed_handed())
+        cursor = Cursor(
+            agent_name,
+        )
         sql = "SELECT handed, fenced FROM removed_agents WHERE agent = ?"
         for handed, fenced in self._database.query(sql, agent_name):
             fenced_ids = _decode_fenced_ids(fenced)
@@ -227,17 +236,29 @@ class CursorStore:
 
         await self._database.write(remove_cursor)
 
-    def _get_presumed_handed(self) -> DotSet:
-        data = self._database.get_value("presumed_handed", bytes)
-        return DotSet.deserialize(data) if data else DotSet()
+    def may_be_handed(self, cursor: Cursor, adds: Mapping[int, Add]) -> bool:
+        """R14, Q6: return the `redelivered` flag of the segment with `adds`."""
+        return self.is_presuming or cursor.handed.contains_segment(adds) or self._presumed_handed.contains_segment(adds)
 
-    async def save(self, cursors: Iterable[Cursor], presumed_handed: DotSet | None = None) -> None:
+    async def presume_handed(self, positions: BitMap64, *, is_complete: bool) -> None:
+        """Count `positions` as handed to every agent. Unless `is_complete`, so does every add until the next call."""
+        presumed_handed = self._presumed_handed | DotSet(positions)
+
+        def apply_values() -> None:
+            self._presumed_handed, self.is_presuming = presumed_handed, not is_complete
+
+        def write_values(transaction: Transaction) -> None:
+            transaction.set_value("presumed_handed", presumed_handed.serialize())
+            transaction.set_value(PRESUMPTION_KEY, not is_complete)
+            transaction.on_commit(apply_values)
+
+        await self._database.write(write_values)
+
+    async def save(self, cursors: Iterable[Cursor]) -> None:
         """Replace `cursors` atomically. Memory changes only once the disk has."""
         by_agent = {cursor.agent: cursor for cursor in cursors}
 
         def write_cursors(transaction: Transaction) -> None:
-            if presumed_handed:
-                transaction.set_value("presumed_handed", presumed_handed.serialize())
             rows = map(_encode_cursor, by_agent.values())
             transaction.execute_many("INSERT OR REPLACE INTO cursors VALUES (?, ?, ?, ?, ?)", rows)
             transaction.on_commit(lambda: self.by_agent.update(by_agent))

@@ -21,7 +21,7 @@ def drop_pruned_rejections(catalog: CatalogView, rejections: dict[str, str]) -> 
 
 def merge_rejections(catalog: CatalogView, rejections: dict[str, str], positions: BitMap64) -> dict[str, str]:
     """Return the reasons by segment ID of `rejections` and of the segments at `positions`, except pruned ones."""
-    adds = catalog.read_adds(list(itertools.islice(positions, MAX_MERGED_COUNT))).values()
+    adds = catalog.read_adds(list(itertools.islice(positions & catalog.add_positions, MAX_MERGED_COUNT))).values()
     return merge_rejected_ids(catalog, rejections, [add.id for add in adds])
 
 

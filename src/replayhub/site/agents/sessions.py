@@ -9,7 +9,7 @@ from typing import Any
 from msgspec import structs
 
 from replayhub.catalog.bitmap import BitMap64
-from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set
+from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set, reserve_unknown_dots
 from replayhub.catalog.settings import SiteRegistration
 from replayhub.errors import (
     AgentFencedError,
@@ -196,6 +196,10 @@ class Sessions:
             cursor = replace(cursor, rejections=rejections)
         # R15: what is handed but not committed leaves `delivered` and stays in `handed`, so it comes as redelivered.
         delivered = committed | DotSet(self._find_positions(request.yielded_ids))
+        if self._cursors.is_presuming:  # Q5: the adds of some may be only on absent hubs.
+            delivered |= self._own_segments.resolve_ids(
+                request.agent, DotSet(segment_ids=frozenset(request.yielded_ids))
+            )
         if request.yielded:
             yielded = await self._import_checkpoint(request.agent, request.yielded)
             cursor, yielded = self._apply_reserved_keys(cursor, yielded)
@@ -246,6 +250,7 @@ class Sessions:
             rejected, creation_id = by_task.pop(rejected_key), rejected_key.removeprefix(REJECTED_KEY_PREFIX)
             if self._is_predecessor(cursor, creation_id):  # Its pulls have added the rejected dots that they passed.
                 unlearned = self._find_positions(list(merge_rejections(self._catalog, {}, rejected)))
+                unlearned |= rejected - self._catalog.add_positions
             else:
                 cursor = cursor.with_alias(creation_id)
                 cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
@@ -397,6 +402,8 @@ class Sessions:
             data = base64.b64decode(checkpoint.cursor.removeprefix(PROVISIONAL_PREFIX), validate=True)
         except ValueError as error:
             raise InvalidCheckpointError(f"The cursor is damaged: {error}.") from error
+        if self._cursors.is_presuming:
+            await reserve_unknown_dots(self._catalog, data)
         dot_set, is_covered = import_dot_set(self._catalog, data)
         if version == 1:
             dot_set |= self._own_segments.read_implied(agent_name)

@@ -150,7 +150,7 @@ class Deliverer:
     async def _deliver_batch(
         self, cursor: Cursor, request: Pull, scan: PullScan, batch: dict[str, Candidate]
     ) -> list[Delivery]:
-        flags = {key: cursor.handed.contains_segment(item.adds) for key, item in batch.items()}
+        flags = {key: self._cursors.may_be_handed(cursor, item.adds) for key, item in batch.items()}
         positions = scan.skipped | BitMap64([position for item in batch.values() for position in item.positions])
         never_handed = scan.skipped & cursor.handed.by_task.get(SKIPPED_KEY, BitMap64())
         cursor = replace(

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-from collections import Counter
 
 from msgspec.structs import replace
 
@@ -10,7 +9,6 @@ from replayhub.catalog.database import Transaction
 from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
-from replayhub.node.placement import COPY_COUNT
 from replayhub.site.outbox.listing import OutboxListing
 from replayhub.site.outbox.publication_records import ID_PREFIX_LENGTH, create_blocking_nonce
 from replayhub.site.outbox.queue import Outbox
@@ -45,11 +43,10 @@ class Discarder:
                 await self._record_discards(list(ids_by_discard))
                 await self._records.store_discards(list(ids_by_discard))
             discarded_ids = await self._egress.discard_entries(segment_ids, is_requested=True)
-        reports = await self._reporter.sync_reports() if discarded_ids else []
-        counts = Counter(item for report in reports for item in set(report.discards))
-        # A backup may hold these entries. A restored site reads the reports of all hubs but one before it uploads
-        # (R16), so it repeats a discard that two hubs store. Any other discard is final only after a prune.
-        mirrored_ids = set(discarded_ids) - {key for item, key in ids_by_discard.items() if counts[item] < COPY_COUNT}
+        confirmed = await self._reporter.confirm_discards(ids_by_discard) if discarded_ids else set()
+        # A backup may hold these entries. A restored site reads the reports of a majority before it uploads (Q3), so
+        # it repeats a confirmed discard. Any other discard is final only after a prune.
+        mirrored_ids = set(discarded_ids) - {key for item, key in ids_by_discard.items() if item not in confirmed}
         recalled_ids = mirrored_ids - self._egress.find_exposed(discarded_ids)
         pruned_ids = self._node.catalog.look_up(segment_ids).prunes.keys()
         if final_ids := sorted(recalled_ids | pruned_ids):

@@ -4,8 +4,8 @@ import contextlib
 import itertools
 from dataclasses import replace
 
-from replayhub.catalog.dot_sets import DotSet, import_dot_set
-from replayhub.catalog.view import CatalogView
+from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.dot_sets import DotSet, import_dot_set, reserve_unknown_dots
 from replayhub.concurrency import gather_all
 from replayhub.errors import InvalidCheckpointError
 from replayhub.node.disk_identity import DiskIdentity
@@ -17,22 +17,24 @@ from replayhub.transport.messages.status import AgentStatus
 
 
 class CursorMerger:
-    def __init__(self, catalog: CatalogView, disk: DiskIdentity, cursors: CursorStore) -> None:
+    def __init__(self, catalog: Catalog, disk: DiskIdentity, cursors: CursorStore) -> None:
         self._disk = disk
         self._catalog = catalog
         self._cursors = cursors
         self._initial_cursors = dict(cursors.by_agent)  # As this process found them on the disk.
 
-    async def restore_cursors(self, report: SiteReport | None, presumed_handed: DotSet) -> None:
+    async def restore_cursors(self, report: SiteReport | None) -> None:
         """End all sessions, and adopt the mirrored cursors. An outdated `committed` only causes redeliveries."""
         statuses = {agent.name: agent for agent in report.status.agents} if report else {}
         reported_names = [*report.committed_cursors, *report.removed_agents] if report else []
         agent_names = sorted({*self._cursors.by_agent, *reported_names})
+        for data in report.committed_cursors.values() if report and self._cursors.is_presuming else ():
+            with contextlib.suppress(InvalidCheckpointError):  # Omitted dots only cause redeliveries.
+                await reserve_unknown_dots(self._catalog, data)
         async with self._cursors.locks.hold(*agent_names):
             cursors = []
             for name in agent_names:
                 cursor = self._cursors.get_or_create(name)
-                cursor = replace(cursor, handed=cursor.handed | presumed_handed)
                 if report is None or self._describes_predecessor(report, cursor):
                     cursors += [cursor] if name in self._cursors.by_agent else []
                     continue
@@ -49,9 +51,7 @@ class CursorMerger:
                     cursors.append(self._drop_inherited_progress(cursor, cursor.owner_id))
                 else:
                     await self._cursors.remove(replace(cursor, fenced_session_ids=cursor.list_session_ids()))
-            await self._cursors.save(
-                [replace(item, delivered=item.committed, session=None) for item in cursors], presumed_handed
-            )
+            await self._cursors.save([replace(item, delivered=item.committed, session=None) for item in cursors])
 
     async def reset_replaced_agents(self, void_reports: list[SiteReport]) -> None:
         """Empty each cursor whose agent may have been removed. A forged report only causes redeliveries."""

@@ -1,22 +1,35 @@
-"""Registration, and the recovery of a site from an empty or old disk (R16)."""
+"""Registration, and the recovery of a site from an empty or old disk (R16, Q3)."""
 
-from replayhub.catalog.dot_sets import DotSet
+import contextlib
+import logging
+
+from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.settings import SiteRegistration
-from replayhub.catalog.vectors import covers
-from replayhub.errors import UnavailableError
+from replayhub.errors import StorageFullError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.node.hedging import run_hedged
 from replayhub.node.links import HubLink, call_each
 from replayhub.site.agents.agent_tokens import AgentTokens
+from replayhub.site.agents.cursors import CursorStore
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.outbox.discards import Discarder
 from replayhub.site.outbox.unchecked_publications import UncheckedPublications
 from replayhub.site.recovery.cursor_merge import CursorMerger
-from replayhub.transport.messages.recovery import GetRemovalSync
+from replayhub.site.recovery.epochs import Epochs
+from replayhub.site.recovery.hub_coverage import HubCoverage
+from replayhub.site.recovery.seal import Seal
+from replayhub.site.reports.quorum import MajorityRead, SiteSync
+from replayhub.transport.messages.base import Empty, Request
+from replayhub.transport.messages.quorum import StoreSeal
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
-REGISTRATION_HEDGE_SECONDS = 2.0
-CATCH_UP_TIMEOUT_SECONDS = 10.0
+logger = logging.getLogger(__name__)
+
+HEDGE_SECONDS = 2.0
+READ_INTERVAL_SECONDS = 0.75
+UNPROVEN_START_DELAY_SECONDS = 3.0  # One more hub's answer may spare the agents a presumption.
+DEPOSIT_TIMEOUT_SECONDS = 1.0
+EPOCH_KEY = "known_epoch"
 
 
 def is_registered(node: Node) -> bool:
@@ -31,7 +44,7 @@ class SiteRecovery:
     def __init__(
         self,
         node: Node,
-        merger: CursorMerger,
+        cursors: CursorStore,
         mirror: CatalogMirror,
         discarder: Discarder,
         tokens: AgentTokens,
@@ -40,12 +53,16 @@ class SiteRecovery:
         self._node = node
         self._catalog = node.catalog
         self._links = node.links
-        self._merger = merger
+        self._cursors = cursors
+        self._merger = CursorMerger(node.catalog, node.disk, cursors)
+        self._seal = Seal(node.environment.seal_file, node.disk, lambda: node.is_ready)
         self._mirror = mirror
         self._discarder = discarder
         self._tokens = tokens
         self._unchecked_publications = unchecked_publications
-        self._exchange_counts: dict[HubLink, int] = {}
+        self._epochs = Epochs(node.name, node.catalog, self._call_best_hub)
+        self.coverage = HubCoverage(node.catalog, node.links)
+        node.database.after_commit = self._seal.record_commit
         node.rollback_check.hub_checks.append(self._check_report)
 
     async def _check_report(self, link: HubLink) -> None:
@@ -60,67 +77,117 @@ class SiteRecovery:
             return False
         return report.recovery_count >= disk.recovery_count and not disk.contains_version(report.disk)
 
+    async def start_by_majority(self) -> None:
+        """Wait until the rollback check lacks two hubs, and attempt to replace it with a complete read (Q3)."""
+        disk, check, changed = self._node.disk, self._node.rollback_check, self._links.changed
+
+        def is_decided() -> bool:
+            return check.is_confirmed or disk.is_recovering
+
+        await changed.wait_until(lambda: check.is_complete and not is_decided())
+        if (read := await SiteSync(self._catalog, self._links).read_majority()) is None:
+            await changed.wait_until(is_decided, READ_INTERVAL_SECONDS)
+            return
+        await check.wait_for_reachable_hubs()  # They know of the starts that took no epoch.
+        # Q7: a process that followed the sealed one has left an epoch, or else its state at all hubs but one.
+        own_epoch = max(disk.recovery_count, self._node.database.get_value(EPOCH_KEY, int) or 0)
+        is_latest = self._epochs.get_used_number() <= own_epoch and not any(map(self._is_later_than_disk, read.reports))
+        if is_latest and self._seal.proves_disk(read.seals) and not is_decided():
+            await self._store_epoch(await self._epochs.confirm_next(own_epoch))
+            check.confirm_by_majority()
+            self._seal.record_commit()
+        elif not await changed.wait_until(is_decided, UNPROVEN_START_DELAY_SECONDS):
+            await disk.begin_recovery(f"only {', '.join(check.list_unanswered_hubs())} could rule out a rollback")
+
+    async def _store_epoch(self, number: int) -> None:
+        """Record that this disk accounts for every start up to the epoch `number`."""
+        with contextlib.suppress(StorageFullError):  # The next start from a majority is then unproven.
+            await self._node.database.set_value(EPOCH_KEY, number)
+
+    async def deposit_seal(self) -> None:
+        """Q7: call once the site has stopped, so that no hand-over follows."""
+        if version := self._seal.create_seal():
+            await call_each(self._links.list_reachable(), StoreSeal(version), DEPOSIT_TIMEOUT_SECONDS)
+
     async def maintain_registration(self) -> None:
         node = self._node
+
+        def needs_registration() -> bool:
+            return node.is_ready and self._mirror.has_caught_up and not is_registered(node)
+
         await self._links.changed.wait_until(
-            lambda: (
-                node.disk.is_recovering or (node.is_ready and self._mirror.has_caught_up and not is_registered(node))
-            )
+            lambda: node.disk.is_recovering or needs_registration() or self._cursors.is_presuming
         )
         if node.disk.is_recovering:
             await self._recover_site()
+        elif not needs_registration():
+            await self._end_presumption()
         elif self._catalog.settings.get(SiteRegistration, node.name):
             await node.disk.begin_recovery("it was registered with another disk")
         else:
-            request = RegisterSite(node.disk.generation)
-            await run_hedged(
-                lambda link: link.channel.call(request), self._mirror.rank_hubs(), REGISTRATION_HEDGE_SECONDS
-            )
-            await self._catalog.changed.wait_until(lambda: is_registered(node), REGISTRATION_HEDGE_SECONDS)
+            await self._call_best_hub(RegisterSite(node.disk.generation))
+            await self._catalog.changed.wait_until(lambda: is_registered(node), HEDGE_SECONDS)
 
-    def list_awaited_hubs(self) -> list[str]:
-        return [link.name for link in self._links if not self._covers_hub(link)]
+    async def _call_best_hub(self, request: Request[Empty]) -> None:
+        await run_hedged(lambda link: link.channel.call(request), self._mirror.rank_hubs(), HEDGE_SECONDS)
 
-    def list_unconfirmed_hubs(self) -> list[str]:
-        return [link.name for link in self._links if link.completed_sync and link.completed_sync.is_hub_unconfirmed]
-
-    def _covers_enough_hubs(self) -> bool:
-        """R11: a hub may be skipped only if no other can have lost their common records in a rollback."""
-        names = self.list_awaited_hubs()
-        return not names or (len(names) == 1 and set(self.list_unconfirmed_hubs()) <= set(names))
-
-    def _covers_hub(self, link: HubLink) -> bool:
-        completed = link.get_sync_after(self._exchange_counts.get(link, 0))
-        if completed is None or not completed.is_hub_ready:  # A recovering hub may have lost its copy of a record.
-            return False
-        return covers(self._catalog.vector.heads, completed.pending_heads)
+    async def _end_presumption(self) -> None:
+        """Q6: once all hubs but one are read, the catalog has an add of every earlier hand-over."""
+        if await self.coverage.wait_until_complete(READ_INTERVAL_SECONDS):
+            await self._cursors.presume_handed(self._catalog.add_positions.copy(), is_complete=True)
+            logger.info("This site has caught up with all hubs but one. Later segments are delivered as unseen.")
 
     async def _recover_site(self) -> None:
-        generation, links = self._node.disk.generation, list(self._links)
-        self._exchange_counts = {link: link.exchange_count for link in links}
-        await self._links.changed.wait_until(lambda: self._covers_enough_hubs() or links != list(self._links))
-        for hub_name in self.list_awaited_hubs():
-            await self._check_hub_is_redundant(hub_name)
-        await self._node.rollback_check.wait_for_reachable_hubs()  # A later answer would begin another recovery.
-        if links != list(self._links) or self._catalog.has_damaged_settings:
-            return  # A hub that left may have passed its records to hubs that were already read.
+        generation, check = self._node.disk.generation, self._node.rollback_check
+        self.coverage.restart()
+        while not await self.coverage.wait_until_complete(READ_INTERVAL_SECONDS):
+            read = await SiteSync(self._catalog, self._links).read_majority() if check.is_complete else None
+            if read is None:
+                continue
+            await self.coverage.wait_for_reachable_hubs()
+            if not await self.coverage.wait_until_complete(READ_INTERVAL_SECONDS):
+                await self._recover_from_majority(generation, read)
+                return
+        await check.wait_for_reachable_hubs()  # A later answer would begin another recovery.
+        if not self.coverage.has_same_members or self._catalog.has_damaged_settings:
+            return
+        links = list(self._links)
         reports = await call_each((link for link in links if link.error is None), GetSiteReport())
         if len(reports) < len(links) - 1:
             raise UnavailableError(f"Only {len(reports)} of {len(links)} hubs returned this site's last report.")
-        stored = list(filter(None, reports.values()))
-        stored.sort(key=lambda item: (item.version, bool(item.histories)), reverse=True)  # Earlier releases drop those.
-        report = next(filter(self._is_later_than_disk, stored), None)  # Without one, the disk's cursors are newest.
         # Every record that this site ever showed was stored on two hubs, so on at least one of those just read. That
         # includes its registration: without one, it has handed out nothing.
         was_registered = self._catalog.settings.get(SiteRegistration, self._node.name) is not None
-        presumed_handed = DotSet(self._catalog.add_positions.copy()) if was_registered else DotSet()
-        await self._merger.restore_cursors(report, presumed_handed)
+        presumed_handed = self._catalog.add_positions.copy() if was_registered else BitMap64()
+        await self._cursors.presume_handed(presumed_handed, is_complete=True)
+        stored = list(filter(None, reports.values()))
+        await self._restore_reports(stored)
+        if epoch := self._epochs.get_used_number():
+            await self._store_epoch(epoch)
+        await self._node.disk.finish_recovery(generation, max((item.recovery_count for item in stored), default=0))
+
+    async def _recover_from_majority(self, generation: int, read: MajorityRead) -> None:
+        """Q3: the epoch is confirmed before its use, so this disk's reports outrank all that absent hubs hold."""
+        node = self._node
+        await node.rollback_check.wait_for_reachable_hubs()
+        registration = self._catalog.settings.get(SiteRegistration, node.name)
+        if read.reports or registration or self._epochs.get_used_number() or not node.disk.is_first_process():
+            await self._cursors.presume_handed(BitMap64(), is_complete=False)
+        counts = [node.disk.recovery_count, *(report.recovery_count for report in read.reports)]
+        epoch = await self._epochs.confirm_next(max(counts))
+        await self._restore_reports(read.reports)
+        node.rollback_check.confirm_by_majority()
+        await node.disk.finish_recovery(generation, epoch - 1)
+
+    async def _restore_reports(self, stored: list[SiteReport]) -> None:
+        stored.sort(key=lambda item: (item.version, bool(item.histories)), reverse=True)  # Earlier releases drop those.
+        # Without a later report, the disk's cursors are newest.
+        await self._merger.restore_cursors(next(filter(self._is_later_than_disk, stored), None))
         if not any(item.disk.generation for item in stored):  # A valid report is later than every void one.
             await self._merger.reset_replaced_agents(stored)
             await self._merger.restore_rewinds(stored)
         await self._merger.restore_names(stored)
         await self._restore_withdrawals(stored)
-        await self._node.disk.finish_recovery(generation, stored[0].recovery_count if stored else 0)
 
     async def _restore_withdrawals(self, reports: list[SiteReport]) -> None:
         valid = [report for report in reports if report.disk.generation]
@@ -132,13 +199,3 @@ class SiteRecovery:
         await self._unchecked_publications.block_revoked(key for item in reports for key in item.revoked_token_hashes)
         await self._tokens.revoke_hashes([item for report in valid for item in report.revoked_token_hashes])
         await self._tokens.revoke_untrusted_hashes([item for report in void for item in report.revoked_token_hashes])
-
-    async def _check_hub_is_redundant(self, hub_name: str) -> None:
-        """Raise UnavailableError if a hub may hold records whose only other copy was on a removed hub."""
-        if removed_names := set(self._catalog.settings.list_removed_hub_names()):
-            responses = await call_each(self._links.list_reachable(), GetRemovalSync(hub_name))
-            vectors = [item.heads for item in responses.values() if removed_names.issubset(item.removed_names)]
-            if not vectors or not await self._catalog.changed.wait_until(
-                lambda: any(covers(self._catalog.vector.heads, heads) for heads in vectors), CATCH_UP_TIMEOUT_SECONDS
-            ):
-                raise UnavailableError(f"The recovery needs {hub_name}, which has not synced since a hub was removed.")

@@ -3,18 +3,19 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from replayhub.concurrency import gather_all, get_time
 from replayhub.errors import ConflictError, ReplayHubError
 from replayhub.node.base import Node
-from replayhub.node.links import HubLink, call_each
+from replayhub.node.links import HubLink
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import CursorStore
 from replayhub.site.catalog.orphaned_adds import OrphanedAdds
 from replayhub.site.reports.encoding import CursorExporter, export_histories
+from replayhub.site.reports.quorum import SiteSync
 from replayhub.transport.messages.base import normalize_reason
-from replayhub.transport.messages.replication import Discard, GetSiteReport, SiteReport, StoreSiteReport
+from replayhub.transport.messages.replication import Discard, SiteReport, StoreSiteReport
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
@@ -25,7 +26,7 @@ CHECK_INTERVAL_SECONDS = 0.5
 BUSY_INTERVAL_SECONDS = 5.0
 IDLE_INTERVAL_SECONDS = 60.0
 RETRY_INTERVAL_SECONDS = 2.0
-SYNC_TIMEOUT_SECONDS = 5.0  # For each of two calls, within the default timeout of `outbox discard`.
+SYNC_TIMEOUT_SECONDS = 5.0  # With the second round, within the default timeout of `outbox discard`.
 PUSH_TIMEOUT_SECONDS = 2.0  # An agent waits for it, and must keep working while a hub does not answer.
 
 
@@ -89,11 +90,15 @@ class Reporter:
         if self._node.is_ready and (links := self._node.links.list_reachable()):
             await self._send_report(links, PUSH_TIMEOUT_SECONDS)
 
-    async def sync_reports(self) -> list[SiteReport]:
-        """Send a report now, and return those that hubs store afterwards. A hub keeps one of a higher version."""
+    async def sync_reports(self) -> list[HubLink]:
+        """Send a report now, and return the hubs that answered. A hub keeps one of a higher version."""
         links = self._node.links.list_reachable() if self._node.is_ready else []
-        links = await self._send_report(links, SYNC_TIMEOUT_SECONDS)
-        return list(filter(None, (await call_each(links, GetSiteReport(), SYNC_TIMEOUT_SECONDS)).values()))
+        return await self._send_report(links, SYNC_TIMEOUT_SECONDS)
+
+    async def confirm_discards(self, discards: Iterable[Discard]) -> set[Discard]:
+        """Q2: send a report now, and return those of `discards` that a majority stores."""
+        sync = SiteSync(self._node.catalog, self._node.links)
+        return await sync.find_confirmed(await self.sync_reports(), discards)
 
     async def _send_report(
         self, links: list[HubLink], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS

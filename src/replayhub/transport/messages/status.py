@@ -100,6 +100,7 @@ class SiteStatus(NodeStatus, kw_only=True, tag="site"):
     prefetch_backlog_count: int
     downloaded_bytes: int  # Received from hubs and relays by this process, abandoned transfers included.
     agents: Annotated[list[AgentStatus], msgspec.Meta(max_length=MAX_AGENT_COUNT)]
+    unread_hubs: Names = []  # Q6: until it has read all but one of them, every delivery is `redelivered`.
     held_count: int = 0  # Outbox entries that a schema keeps from being uploaded.
     outbox_faults: OutboxFaults = OutboxFaults()
     relay: RelayStatus = msgspec.field(default_factory=RelayStatus)

@@ -1,6 +1,6 @@
 """Anti-entropy and audit messages, which hubs and sites send to hubs."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -9,6 +9,9 @@ from replayhub.catalog.vectors import Heads, VectorSummary
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, Timestamp, WaitSeconds
 
 MAX_SYNC_ID_COUNT = 16_384
+
+# Whether the process has completed a read. If it has not: whether it knows that its disk has lost data.
+VoterState = Literal["started", "starting", "recovering"]
 
 
 class DiskVersion(msgspec.Struct, frozen=True, array_like=True):
@@ -37,6 +40,7 @@ class HubState(msgspec.Struct, frozen=True):
     unreachable_hubs: list[str] = []
     is_joining: bool = False  # It was added, and is in the first recovery of its first disk.
     relay_version: Count = 0  # Changes with the relays that it lists, and is 0 without any.
+    report_state: VoterState = "starting"  # Q1, for the reports of sites.
 
     @property
     def may_have_lost_records(self) -> bool:

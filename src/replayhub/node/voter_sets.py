@@ -4,7 +4,7 @@ from collections.abc import Collection, Mapping
 from typing import Literal
 
 from replayhub.catalog.settings import Credential, HubMember, Settings, VoterSet
-from replayhub.transport.messages.quorum import VoterState
+from replayhub.transport.messages.sync import VoterState
 
 SMALL_VOTER_COUNT = 3
 

@@ -1,0 +1,37 @@
+"""Q7: proves that the disk has every commit of the previous process.
+
+The copy in shared memory outlasts a crash. The copies that a clean stop leaves at the hubs outlast a reboot.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from replayhub.node.disk_identity import DiskIdentity
+from replayhub.node.environment import VolatileFile
+from replayhub.transport.messages.sync import DiskVersion
+
+
+class Seal:
+    def __init__(self, file: VolatileFile | None, disk: DiskIdentity, is_ready: Callable[[], bool]) -> None:
+        self._version: DiskVersion | None = None  # In shared memory, at this start.
+        self._file = file
+        self._disk = disk
+        self._is_ready = is_ready
+        with contextlib.suppress(msgspec.DecodeError):
+            self._version = msgspec.json.decode(file.read_bytes() if file else b"", type=DiskVersion)
+        self._is_intact = self._version is not None and disk.continues_version(self._version)
+
+    def proves_disk(self, hub_seals: Iterable[DiskVersion]) -> bool:
+        """The caller must rule out later processes. A seal in shared memory that does not match reveals one."""
+        return self._is_intact if self._version else any(map(self._disk.continues_version, hub_seals))
+
+    def create_seal(self) -> DiskVersion | None:
+        """A disk that is neither sealed nor checked gets no seal."""
+        return self._disk.get_version() if self._is_intact or self._is_ready() else None
+
+    def record_commit(self) -> None:
+        """Call after each commit, before its response."""
+        if self._file and (version := self.create_seal()):
+            self._file.write_bytes(msgspec.json.encode(version))
