@@ -2,11 +2,11 @@
 
 from unittest.mock import patch
 
-from replayhub.node.window_control import MIN_QUEUE_SECONDS, WindowController
+from replayhub.node.window_control import LONG_QUEUE_SECONDS, WindowController
 
 
 async def assume_queue(_controller: WindowController) -> float:
-    return MIN_QUEUE_SECONDS
+    return LONG_QUEUE_SECONDS / 2
 
 
 patch.object(WindowController, "_measure_queue_delay", assume_queue).start()

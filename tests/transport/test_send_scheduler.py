@@ -116,7 +116,7 @@ async def test_link_is_full_from_the_first_second_and_its_queue_is_short(link_ra
     sender.start_clients(SITES, round_trip_seconds=round_trip_seconds)
     assert await sender.measure_rate(1) > 0.9 * sender.link_rate
     for sender.link_rate in link_rates:
-        warm_up_seconds = 1 + 80e6 / sender.link_rate  # What a faster link's window has left in the sockets.
+        warm_up_seconds = 2 + 170e6 / sender.link_rate  # The initial window, or a faster link's, may admit every range.
         assert await sender.measure_rate(3, warm_up_seconds) > 0.95 * sender.link_rate
         assert max(sender.backlog_seconds) < 0.1 + 2 * RANGE_BYTES / sender.link_rate
 
@@ -155,6 +155,17 @@ async def test_slow_or_failed_peers_neither_starve_downloads_nor_lengthen_the_qu
 
 
 @run_simulated
+async def test_lasting_delay_of_all_probes_leaves_remote_clients_most_of_the_link():
+    sender = ModelSender(HUB_RATE)
+    peers = sender.start_controller(0.06)
+    sender.start_clients(SITES, max_rate=60e6, round_trip_seconds=0.06)
+    await asyncio.sleep(2)
+    for peer in peers:
+        peer.actual_seconds += 0.03
+    assert await sender.measure_rate(4, warm_up_seconds=6) > 0.85 * HUB_RATE
+
+
+@run_simulated
 async def test_unused_window_does_not_grow_and_an_idle_sender_sends_no_probe():
     sender = ModelSender(HUB_RATE)
     sender.start_controller()
@@ -169,10 +180,10 @@ async def test_unused_window_does_not_grow_and_an_idle_sender_sends_no_probe():
 @run_simulated
 async def test_upload_finds_a_shorter_queue_and_an_endless_one_does_not_starve_downloads():
     sender = ModelSender(HUB_RATE)
-    sender.start_controller()
+    sender.start_controller(0.06)
     sender.start_clients(SITES)
     await sender.measure_rate(2, warm_up_seconds=2)
     usual_seconds = statistics.mean(sender.backlog_seconds)
     with sender.scheduler.prioritize_upload():
         assert await sender.measure_rate(5, warm_up_seconds=0.5) > 0.95 * HUB_RATE
-    assert statistics.mean(sender.backlog_seconds) < min(0.04, 0.6 * usual_seconds)
+    assert statistics.mean(sender.backlog_seconds) < 0.7 * usual_seconds

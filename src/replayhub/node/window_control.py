@@ -1,8 +1,8 @@
 """Sizes the window of a `SendScheduler`, so that downloads fill the link and queue little in front of uploads (R18).
 
 Slow acknowledgements alone cannot tell a full link from slow clients. A ping to a hub can, because it passes this
-node's link and event loop, and no client's link. So the window shrinks only while pings are delayed, and never below
-what the link delivers in MIN_QUEUE_SECONDS (journal/send-window.md).
+node's link and event loop, and no client's link. So the window shrinks only while pings are delayed. They are noisy,
+so it always holds a round trip at the highest rate that the link has recently delivered (journal/send-window.md).
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from collections.abc import Callable
 from replayhub.concurrency import gather_all, get_time
 from replayhub.node.links import HubLink, call_each
 from replayhub.transport.messages.sync import Ping
-from replayhub.transport.send_scheduler import MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, SendScheduler
+from replayhub.transport.send_scheduler import MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, UPLOAD_WINDOW_FACTOR, SendScheduler
 
 PROBE_INTERVAL_SECONDS = 0.06
 PROBE_TIMEOUT_SECONDS = 0.5
@@ -20,12 +20,14 @@ PROBE_TIMEOUT_SECONDS = 0.5
 PROBE = Ping(padding=bytes(12_000))
 PROBED_PEER_COUNT = 3  # A delay counts only if all of them show it. Otherwise it is a peer's own.
 ROUND_TRIP_SAMPLE_COUNT = 1024
-RATE_SAMPLE_COUNT = 8
-TARGET_DELAY_SECONDS = 0.015
-MIN_QUEUE_SECONDS = 0.08
-MIN_UPLOAD_QUEUE_SECONDS = 0.04  # While an upload is in progress.
-INCREASE_FACTOR = 1.4  # With no delay. It falls to 1 at TARGET_DELAY_SECONDS.
-DECREASE_FACTOR = 0.88  # A delay above MIN_QUEUE_SECONDS lowers the window in proportion too.
+AVERAGED_INTERVAL_COUNT = 8
+RATE_SAMPLE_COUNT = 512  # At least 30 s with a backlog. Idle time does not count.
+TARGET_DELAY_SECONDS = 0.006  # BBR queues about one round trip, so a full link with near clients shows little more.
+JITTER_FRACTION = 0.15  # Of the round trip. It adds to the target.
+MIN_QUEUE_SECONDS = 0.02  # What the smallest window holds beyond a round trip.
+LONG_QUEUE_SECONDS = 0.1  # Beyond the target, it shows that the link has become slower.
+INCREASE_FACTOR = 1.4  # With no delay. It falls to 1 at the target.
+DECREASE_FACTOR = 0.88
 
 
 class WindowController:
@@ -33,7 +35,8 @@ class WindowController:
         self._scheduler = scheduler
         self._list_peers = list_peers
         self._round_trips: dict[str, deque[float]] = defaultdict(lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
-        self._deliveries: deque[tuple[float, float]] = deque(maxlen=RATE_SAMPLE_COUNT)  # Bytes and seconds.
+        self._deliveries: deque[tuple[float, float]] = deque(maxlen=AVERAGED_INTERVAL_COUNT)  # Bytes and seconds.
+        self._rates: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._last_delay_seconds = 0.0
 
     async def adjust_window(self) -> None:
@@ -45,17 +48,24 @@ class WindowController:
         await asyncio.sleep(start_time + PROBE_INTERVAL_SECONDS - get_time())
         scheduler.measure_backlog()  # It updates `delivered_bytes`.
         self._deliveries.append((scheduler.delivered_bytes - start_bytes, get_time() - start_time))
-        delivered_bytes, seconds = map(sum, zip(*self._deliveries, strict=True))
+        # The farthest peer stands for a remote client.
+        round_trip_seconds = max((link.round_trip_seconds for link in self._list_peers()), default=0.0)
+        target_seconds = TARGET_DELAY_SECONDS + JITTER_FRACTION * round_trip_seconds
         # One late reply is jitter. A queue delays two in succession.
         queue_seconds, self._last_delay_seconds = min(delay_seconds, self._last_delay_seconds), delay_seconds
         window_bytes = scheduler.window_bytes
-        if queue_seconds > TARGET_DELAY_SECONDS:
-            window_bytes *= DECREASE_FACTOR * min(1.0, MIN_QUEUE_SECONDS / queue_seconds)
+        if queue_seconds > target_seconds + LONG_QUEUE_SECONDS:
+            window_bytes *= DECREASE_FACTOR * LONG_QUEUE_SECONDS / queue_seconds
+            self._rates.clear()
+        elif queue_seconds > target_seconds:
+            window_bytes *= DECREASE_FACTOR
         elif scheduler.blocked_count > blocked_count:  # An unused window does not grow.
-            window_bytes *= INCREASE_FACTOR ** max(0.0, 1 - delay_seconds / TARGET_DELAY_SECONDS)
-        min_seconds = MIN_UPLOAD_QUEUE_SECONDS if scheduler.upload_count else MIN_QUEUE_SECONDS
-        min_bytes = max(MIN_WINDOW_BYTES, min_seconds * delivered_bytes / seconds)
-        scheduler.window_bytes = min(MAX_WINDOW_BYTES, max(min_bytes, window_bytes))
+            window_bytes *= INCREASE_FACTOR ** max(0.0, 1 - delay_seconds / target_seconds)
+        delivered_bytes, seconds = map(sum, zip(*self._deliveries, strict=True))
+        self._rates.append(delivered_bytes / seconds)
+        min_bytes = max(self._rates) * (round_trip_seconds + MIN_QUEUE_SECONDS)
+        min_bytes *= UPLOAD_WINDOW_FACTOR if scheduler.upload_count else 1
+        scheduler.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, min_bytes, window_bytes))
 
     async def _measure_queue_delay(self) -> float:
         delays = await gather_all(*map(self._measure_delay, self._list_peers()[:PROBED_PEER_COUNT]))

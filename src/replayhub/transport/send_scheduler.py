@@ -29,7 +29,9 @@ INITIAL_WINDOW_BYTES = 16 * RANGE_BYTES  # 80 ms at 3.4 Gbit/s.
 MAX_WINDOW_BYTES = 128 * RANGE_BYTES
 # A client fills at most this part of the window, so a slow one leaves room. Beyond it, it yields to every other.
 MAX_CLIENT_FRACTION = 1 / 3
-STALL_SECONDS = 0.5  # A response that makes no progress for this long does not use the link, and no longer counts.
+STALL_SECONDS = 0.5  # A response counts with at most what it delivers in this time, because it uses no more link.
+GRACE_SECONDS = 0.05  # Until then, its rate is unknown.
+UPLOAD_WINDOW_FACTOR = 0.5
 POLL_SECONDS = 0.004
 MAX_UNPOLLED_COUNT = 64
 MAX_BURST_SECONDS = 0.01
@@ -57,6 +59,13 @@ class _Response:
     granted_bytes: int = 0
     delivered_bytes: float = 0  # At the latest poll.
     progress_time: float = 0.0
+    turn_time: float = 0.0
+    turn_offset: float = 0  # `delivered_bytes` at `turn_time`.
+
+    def estimate_charge(self, now: float) -> int:
+        remaining_bytes, seconds = self.granted_bytes - self.delivered_bytes, max(GRACE_SECONDS, now - self.turn_time)
+        usage = (self.delivered_bytes - self.turn_offset) * STALL_SECONDS + remaining_bytes * GRACE_SECONDS
+        return round(min(remaining_bytes, usage / seconds))
 
 
 class _Turn(NamedTuple):
@@ -132,7 +141,9 @@ class SendScheduler:
 
     @contextlib.contextmanager
     def prioritize_upload(self) -> Iterator[None]:
-        """Uploads take no turns. While there is one, the controller keeps a shorter queue."""
+        """Uploads take no turns. A full window shrinks at once, and grows again only if the link has room."""
+        if not self.upload_count and self._flows:
+            self.window_bytes = max(MIN_WINDOW_BYTES, UPLOAD_WINDOW_FACTOR * self.window_bytes)
         self.upload_count += 1
         try:
             yield
@@ -145,12 +156,12 @@ class SendScheduler:
             self._poll_time = now
             self._charged_bytes.clear()
             for response in list(self._charged):
-                delivered_bytes = min(response.granted_bytes, response.count_delivered_bytes())
-                if delivered_bytes > response.delivered_bytes:
+                delivered_bytes = min(response.granted_bytes, count := response.count_delivered_bytes())
+                if response.delivered_bytes < delivered_bytes and count < math.inf:  # Else the connection has closed.
                     self.delivered_bytes += delivered_bytes - response.delivered_bytes
                     response.delivered_bytes, response.progress_time = delivered_bytes, now
                 if delivered_bytes < response.granted_bytes and now < response.progress_time + STALL_SECONDS:
-                    self._charged_bytes[response.client] += round(response.granted_bytes - delivered_bytes)
+                    self._charged_bytes[response.client] += response.estimate_charge(now)
                 else:
                     del self._charged[response]
         return self._count_backlog()
@@ -223,7 +234,8 @@ class SendScheduler:
 
     def _charge_turn(self, response: _Response, byte_count: int) -> None:
         response.granted_bytes += byte_count
-        response.progress_time = now = get_time()
+        response.progress_time = response.turn_time = now = get_time()
+        response.turn_offset = response.delivered_bytes
         self._charged[response] = None
         self._charged_bytes[response.client] += byte_count
         self._send_time = max(self._send_time, now - MAX_BURST_SECONDS) + byte_count / self._rate_limit
