@@ -16,7 +16,8 @@ import uvloop
 from replayhub.concurrency import run_in_thread
 from replayhub.errors import AuthenticationError, BusyError
 from replayhub.store.chunks import READ_CHUNK_BYTES, create_chunk_reader, create_range_locator
-from replayhub.store.disk import DiskVolume
+from replayhub.store.disk import DiskFile, DiskVolume
+from replayhub.store.volume import DiskError
 from replayhub.transfer.events import Priority
 from replayhub.transport import connection_limits
 from replayhub.transport.application import Application
@@ -63,7 +64,7 @@ class FileService:
             return create_chunk_reader(file, run_in_thread)(start, stop)
 
         async def locate_range(start, stop):
-            return self.edit_location(await create_range_locator(file)(start, stop))
+            return self.edit_location(await create_range_locator(file, run_in_thread)(start, stop))
 
         with contextlib.closing(self.volume.open_file(segment_id)) as file:
             yield SegmentSource(file.size, read_chunks, segment_id, locate_range, prepare_range)
@@ -110,7 +111,10 @@ def test_only_bounded_ranges_of_stored_files_are_sent_natively(node):
     node.run_client(use_node)
 
 
-def test_range_with_a_page_that_is_not_in_memory_is_streamed_so_that_a_read_error_is_seen(node):
+def test_range_with_a_page_that_is_not_in_memory_is_loaded_first_so_that_a_read_error_is_seen(node, monkeypatch):
+    def fail_read(*_arguments):
+        raise DiskError("Input/output error.")
+
     def use_node():
         with node.service.path.open("wb") as file:  # Unlike an eviction, a hole works on every file system.
             file.write(DATA[:1_000_000])
@@ -119,9 +123,11 @@ def test_range_with_a_page_that_is_not_in_memory_is_streamed_so_that_a_read_erro
             file.flush()
             os.fsync(file.fileno())
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        for expected_count in (1, 1):  # The first request loads the pages.
-            assert send_request(node.channel, "GET", STORED_PATH, headers=create_range_header()).status == 206
-            assert node.service.streamed_count == expected_count
+        with monkeypatch.context() as patches:
+            patches.setattr(DiskFile, "read", fail_read)
+            assert send_request(node.channel, "GET", STORED_PATH, headers=create_range_header()).status == 503
+        assert send_request(node.channel, "GET", STORED_PATH, headers=create_range_header()).status == 206
+        assert node.service.streamed_count == 0
 
     node.run_client(use_node)
 

@@ -57,7 +57,7 @@ from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
 from replayhub.node.schemas import enforce_schema
-from replayhub.node.segment_sources import open_segment_source
+from replayhub.node.segment_sources import forward_ranges, open_segment_source
 from replayhub.node.window_control import WindowController
 from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.cache import SegmentCache
@@ -389,12 +389,14 @@ class Hub(Node):
             segment_id,
             may_fetch=not is_peer,
             may_follow=principal.role == "site",
-            as_stored=request.as_stored,
+            request=request,
         )
+        if is_forwarded := request.range_time is not None and self.cache_filler.is_uncacheable(segment_id):
+            opening = forward_ranges(self, segment_id)
         async with contextlib.AsyncExitStack() as slot, self.verify_on_disk_error(segment_id):
             async with refuse_when_late(request):
                 await slot.enter_async_context(pool.admit(principal.name))
-                if not is_peer:
+                if not is_peer and not is_forwarded:
                     await self.cache_filler.start_fill(principal.name, segment_id)
             async with opening as source:
                 yield self.scheduler.schedule_response(principal, request, source)

@@ -229,7 +229,8 @@ class Node(abc.ABC):
             raise NotFoundError(f"{self.name} does not hold segment {segment_id}.")
         with contextlib.closing(file):
             read_chunks = create_chunk_reader(file, self.environment.run_blocking)
-            yield SegmentSource(file.size, read_chunks, locate_range=create_range_locator(file))
+            locate_range = create_range_locator(file, self.environment.run_blocking)
+            yield SegmentSource(file.size, read_chunks, locate_range=locate_range)
 
     def list_segments(self, request: ListSegments) -> SegmentPage:
         generation, position = parse_page_token(request.page_token or f"{self.disk.generation}:0")

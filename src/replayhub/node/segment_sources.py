@@ -13,14 +13,21 @@ from replayhub.store.chunks import read_range
 from replayhub.store.decompression import decompress_chunks
 from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.messages.replication import ReportCorruption
-from replayhub.transport.service import Download, SegmentSource
+from replayhub.transport.service import DECODED_READ, Download, ReadRequest, SegmentSource
 
 
 @contextlib.asynccontextmanager
 async def open_segment_source(
-    node: Node, client: str, segment_id: str, *, may_fetch: bool, may_follow: bool = False, as_stored: bool = False
+    node: Node,
+    client: str,
+    segment_id: str,
+    *,
+    may_fetch: bool,
+    may_follow: bool = False,
+    request: ReadRequest = DECODED_READ,
 ) -> AsyncIterator[SegmentSource]:
     """Like `Node.open_segment_file`, but stream the segment if the cache cannot store its download."""
+    as_stored = request.as_stored
     async with contextlib.AsyncExitStack() as stack:
         try:
             opening = node.open_segment_file(segment_id, may_fetch=may_fetch, may_follow=may_follow)
@@ -29,6 +36,9 @@ async def open_segment_source(
             is_local = not may_fetch or segment_id in node.cache or node.durable_files.has_servable_file(segment_id)
             if is_local and isinstance(error, DiskError):
                 raise  # A read of a local file failed, and not a download into the cache.
+            if request.range_time is not None:
+                yield await stack.enter_async_context(forward_ranges(node, segment_id))
+                return
             source, preamble = await stack.enter_async_context(_pass_through(node, segment_id))
         else:
             if source.etag and as_stored:  # The file is still arriving, and its preamble may come last.
@@ -74,35 +84,74 @@ def _decode_source(node: Node, segment_id: str, stored: SegmentSource, segment_s
 async def _pass_through(node: Node, segment_id: str) -> AsyncIterator[tuple[SegmentSource, Preamble | None]]:
     """Stream a hub's stored file without writing it. The source can be read once."""
     async with contextlib.AsyncExitStack() as stack:
-        link, download = await _start_download(node, segment_id, stack)
+        link, download = await _start_download(segment_id, stack, node.list_sources(segment_id))
         prefix = b""
         while len(prefix) < PREAMBLE_FIELD_BYTES and (chunk := await anext(download.chunks, None)) is not None:
             prefix += chunk
 
-        async def read_download() -> AsyncGenerator[Chunk, None]:
-            chunk: Chunk | None = prefix
-            while chunk is not None:
-                await node.downloader.record_downloaded_bytes(len(chunk))
-                yield chunk
-                chunk = await anext(download.chunks, None)
-
         def read_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
-            return _read_verified_range(
-                node, StoredFileVerifier, segment_id, download.size, read_download(), start, stop
-            )
+            chunks = _count_downloaded_bytes(node, download.chunks, prefix)
+            return _read_verified_range(node, StoredFileVerifier, segment_id, download.size, chunks, start, stop)
 
-        try:
+        with _report_remote_damage(node, link, segment_id):
             yield SegmentSource(download.size, read_chunks), decode_preamble(prefix)
-        except _DamagedFileError as error:
-            node.start_task(call_each([link], ReportCorruption(segment_id)))
-            raise UnavailableError(f"Hub {link.name} sent damaged bytes for segment {segment_id}.") from error
 
 
-async def _start_download(node: Node, segment_id: str, stack: contextlib.AsyncExitStack) -> tuple[HubLink, Download]:
-    for link in node.list_sources(segment_id):
+@contextlib.asynccontextmanager
+async def forward_ranges(node: Node, segment_id: str) -> AsyncIterator[SegmentSource]:
+    """Like `_pass_through`, but download only the requested range. R7: its receiver verifies the whole file.
+
+    The last range still verifies all bytes here, because a receiver cannot report the hub that holds a damaged file.
+    """
+    async with contextlib.AsyncExitStack() as stack:
+        link, first = await _start_download(segment_id, stack, node.list_sources(segment_id), stop=1)
+        while not first.is_range_ignored and await anext(first.chunks, None) is not None:
+            pass  # The connection is reused only after the response's end.
+
+    async def read_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
+        is_verified = stop == first.size or first.is_range_ignored
+        async with contextlib.AsyncExitStack() as stack:
+            bounds = (0, None) if is_verified else (start, stop)
+            _, download = await _start_download(segment_id, stack, [link], *bounds)
+            if (download.etag, download.size) != (first.etag, first.size) or download.is_range_ignored:
+                raise UnavailableError(f"Hub {link.name} now sends other bytes for segment {segment_id}. Retry.")
+            chunks = _count_downloaded_bytes(node, download.chunks)
+            if is_verified:
+                stack.enter_context(_report_remote_damage(node, link, segment_id))
+                chunks = _read_verified_range(node, StoredFileVerifier, segment_id, first.size, chunks, start, stop)
+            async for chunk in await stack.enter_async_context(contextlib.aclosing(chunks)):
+                yield chunk
+
+    node.catalog.check_not_pruned(segment_id)  # R8
+    yield SegmentSource(first.size, read_chunks, first.etag.removeprefix("W/").strip('"'))
+
+
+async def _count_downloaded_bytes(
+    node: Node, chunks: AsyncIterator[Chunk], prefix: bytes = b""
+) -> AsyncGenerator[Chunk, None]:
+    chunk: Chunk | None = prefix or await anext(chunks, None)
+    while chunk is not None:
+        await node.downloader.record_downloaded_bytes(len(chunk))
+        yield chunk
+        chunk = await anext(chunks, None)
+
+
+@contextlib.contextmanager
+def _report_remote_damage(node: Node, link: HubLink, segment_id: str) -> Iterator[None]:
+    try:
+        yield
+    except _DamagedFileError as error:
+        node.start_task(call_each([link], ReportCorruption(segment_id)))
+        raise UnavailableError(f"Hub {link.name} sent damaged bytes for segment {segment_id}.") from error
+
+
+async def _start_download(
+    segment_id: str, stack: contextlib.AsyncExitStack, links: list[HubLink], start: int = 0, stop: int | None = None
+) -> tuple[HubLink, Download]:
+    for link in links:
         # An AuthenticationError is not about the client's token.
         with contextlib.suppress(NotFoundError, UnavailableError, AuthenticationError):
-            return link, await stack.enter_async_context(link.channel.get_segment(segment_id))
+            return link, await stack.enter_async_context(link.channel.get_segment(segment_id, start, stop))
     raise UnavailableError(f"No reachable hub can send segment {segment_id}.")
 
 

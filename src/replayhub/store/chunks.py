@@ -37,8 +37,13 @@ def create_chunk_reader(
     return read_chunks
 
 
-def create_range_locator(file: ReadableFile) -> RangeLocator:
+def create_range_locator(file: ReadableFile, run_blocking: BlockingRunner) -> RangeLocator:
+    """A range that is not in memory, as of a new replica, is loaded by one read in a thread. That raises DiskError."""
+
     async def locate_range(start: int, stop: int) -> str | None:
+        if path := file.get_cached_path(start, stop):
+            return path
+        await run_blocking(lambda: len(read_chunk(file, start, stop - start)))
         return file.get_cached_path(start, stop)
 
     return locate_range

@@ -107,9 +107,9 @@ class SegmentSender:
         - Revocation: nothing stops a native response, but it has no more bytes than a streamed one can leave in the
           socket's buffer, where nothing stops them either.
         - Admission (R18): the slot is free before the bytes are sent, so `ConnectionLimiter` bounds what they occupy.
-        - Read errors: a source locates only bytes in the page cache. Others are streamed, which loads them or raises
-          DiskError. If a page is evicted and then fails, the response is shorter than its Content-Length, and the
-          next request for that page is streamed.
+        - Read errors: a source locates only bytes in the page cache. It first loads others, or raises DiskError. If a
+          page is evicted and then fails, the response is shorter than its Content-Length, and the next request for
+          that page loads it.
         - R7: the path is opened later. If another stored file of the segment has replaced it by then, the receiver's
           hash fails, as after damage. A client of the decoded form may not hash a range, and so gets no native one.
         - R8: the prune check at the request's start is the same. If a prune or an eviction deletes the file first,

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 
-from replayhub.concurrency import Signal
-from replayhub.errors import ReplayHubError
+from replayhub.concurrency import Signal, get_time
+from replayhub.errors import ReplayHubError, StorageFullError
 from replayhub.node.base import Node
+from replayhub.store.volume import DiskError
 from replayhub.transport.admission import AdmissionPool
 
 TRIM_INTERVAL_SECONDS = 0.5
+UNCACHEABLE_SECONDS = 5.0
 
 
 class CacheFiller:
@@ -19,6 +21,11 @@ class CacheFiller:
         self._pool = pool
         self._active_sizes: dict[str, int] = {}  # By segment ID.
         self._fill_ended = Signal()
+        self._retry_times: dict[str, float] = {}  # By the ID of each segment that the cache recently could not store.
+
+    def is_uncacheable(self, segment_id: str) -> bool:
+        """A fill requests a window of ranges before it fails, so it must not be repeated for each range of a client."""
+        return get_time() < self._retry_times.get(segment_id, 0.0) and self._needs_fill(segment_id)
 
     async def start_fill(self, client: str, segment_id: str) -> None:
         """Return once the segment is local or its fill has a slot. The slot is held until the fill ends."""
@@ -50,5 +57,10 @@ class CacheFiller:
         async with slot:
             slot.callback(self._fill_ended.notify)
             slot.callback(self._active_sizes.pop, segment_id)
-            with contextlib.suppress(ReplayHubError):  # The request joins this fetch, and reports its error.
+            try:
                 await self._node.fetcher.fetch_segment(segment_id)
+            except (StorageFullError, DiskError):
+                self._retry_times = {key: time for key, time in self._retry_times.items() if time > get_time()}
+                self._retry_times[segment_id] = get_time() + UNCACHEABLE_SECONDS
+            except ReplayHubError:
+                pass  # The request joins this fetch, and reports its error.
