@@ -80,7 +80,12 @@ def run_site(index, workload, options, ready, stop):
     stop.wait()
 
 
-def time_save(connection: hub_egress.Connection, size: int) -> float:
+def time_save(connection: hub_egress.Connection, size: int, bytes_per_second: float) -> float:
+    def generate_parts():
+        for offset in range(0, len(body), hub_egress.BUFFER_BYTES):
+            time.sleep(max(0.0, start_time + offset / bytes_per_second - time.monotonic()))
+            yield body[offset : offset + hub_egress.BUFFER_BYTES]
+
     column = {"dtype": "U8", "shape": [size], "data_offsets": [0, size]}
     metadata = {"format": "replayhub/1", "task": "egress"}
     header = json.dumps({"__metadata__": metadata, "data": column}, separators=(",", ":")).encode()
@@ -88,7 +93,7 @@ def time_save(connection: hub_egress.Connection, size: int) -> float:
     body = len(header).to_bytes(8, "little") + header + os.urandom(16) + bytes(size - 16)
     path, start_time = f"/v1/segments/{blake3(body).hexdigest()}", time.monotonic()
     if b"saved" not in b"".join(
-        map(bytes, connection.send_request("PUT", path, f"content-length: {len(body)}\r\n", body))
+        map(bytes, connection.send_request("PUT", path, f"content-length: {len(body)}\r\n", generate_parts()))
     ):
         raise RuntimeError(f"PUT {path} did not save the segment.")
     return time.monotonic() - start_time
@@ -97,7 +102,8 @@ def time_save(connection: hub_egress.Connection, size: int) -> float:
 def measure_burst(workload, options) -> dict[str, float]:
     hub_egress.verify_segments(options.base_port, workload, 0)
     publisher = hub_egress.Connection(options.base_port, workload.ca_path, workload.tokens[-1])
-    idle_seconds = min(time_save(publisher, SAVE_SIZES[-1]) for _ in range(3))
+    upload_rate = options.upload_megabytes * 1e6
+    idle_seconds = min(time_save(publisher, SAVE_SIZES[-1], upload_rate) for _ in range(3))
     context = multiprocessing.get_context("fork")
     ready, stop = context.Barrier(options.readers + 1), context.Event()
     sites = [context.Process(target=run_site, args=(i, workload, options, ready, stop)) for i in range(options.readers)]
@@ -111,7 +117,7 @@ def measure_burst(workload, options) -> dict[str, float]:
         save_seconds = {size: [] for size in SAVE_SIZES}
         while time.monotonic() < samples[1][0] + options.seconds:
             for size, durations in save_seconds.items():
-                durations.append(time_save(publisher, size))
+                durations.append(time_save(publisher, size, upload_rate))
                 time.sleep(SAVE_PAUSE_SECONDS)
         samples.append((time.monotonic(), count_link_bytes()))
     finally:
@@ -143,6 +149,7 @@ def main() -> None:
     parser = hub_egress.create_parser()
     parser.description = __doc__
     parser.add_argument("--link-megabytes", type=float, default=200, help="hub-1's egress rate, in MB/s")
+    parser.add_argument("--upload-megabytes", type=float, default=60, help="the publisher's rate, in MB/s")
     parser.add_argument("--slow-readers", type=int, default=0)
     parser.set_defaults(readers=20, segments=4, seconds=8)
     options = parser.parse_args()

@@ -5,6 +5,7 @@ A native response reports neither its end nor an error, so it is used only where
 """
 
 import contextlib
+import functools
 import re
 import urllib.parse
 from collections.abc import Callable
@@ -41,6 +42,15 @@ def is_bounded_range(header: str | None) -> bool:
     """Return whether a `Range` header names both ends, and at most MAX_NATIVE_BYTES, as those of nodes do."""
     match = re.fullmatch(r"bytes=([0-9]{1,18})-([0-9]{1,18})", header or "")
     return match is not None and int(match[2]) - int(match[1]) < MAX_NATIVE_BYTES
+
+
+@functools.lru_cache(maxsize=16)  # Nodes send only a few different ones.
+def _parse_query(query: str) -> tuple[bool, Priority, bool]:
+    """Return the first three fields of a `ReadRequest`."""
+    fields = dict(urllib.parse.parse_qsl(query))
+    if (priority := PRIORITIES.get(name := fields.get("priority", "pull"))) is None:
+        raise InvalidRequestError(f"Invalid priority {name!r:.50}: expected one of {', '.join(PRIORITIES)}.")
+    return fields.get("form") == "stored", priority, fields.get("relay_fill") == "true"
 
 
 def _create_headers(source: SegmentSource, start: int, stop: int, *, is_partial: bool) -> Headers:
@@ -90,16 +100,13 @@ class SegmentSender:
 
     def _parse_request(self, exchange: Exchange) -> ReadRequest:
         scope = exchange.scope
-        fields = dict(urllib.parse.parse_qsl(scope.query_string))
-        if (priority := PRIORITIES.get(name := fields.get("priority", "pull"))) is None:
-            raise InvalidRequestError(f"Invalid priority {name!r:.50}: expected one of {', '.join(PRIORITIES)}.")
-        as_stored = fields.get("form") == "stored"
+        as_stored, priority, is_relay_fill = _parse_query(scope.query_string)
         range_time = get_time() if as_stored and is_bounded_range(scope.headers.get("range")) else None
 
         def start_delivery_count() -> Callable[[], float]:
             return self._deliveries.start_count(int(scope.server.rpartition(":")[2]), scope.client)
 
-        return ReadRequest(as_stored, priority, fields.get("relay_fill") == "true", range_time, start_delivery_count)
+        return ReadRequest(as_stored, priority, is_relay_fill, range_time, start_delivery_count)
 
     async def _locate_native_range(self, client_name: str, source: SegmentSource, start: int, stop: int) -> str | None:
         """Return the path from which Granian may send a range of a stored file, or None if it must be streamed.
