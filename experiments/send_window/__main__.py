@@ -54,6 +54,10 @@ def count_link_bytes() -> int:
     return json.loads(subprocess.check_output(["tc", "-s", "-j", "qdisc", "show", "dev", INTERFACE]))[0]["bytes"]
 
 
+def count_steal_seconds(options) -> float:
+    return hub_egress.read_core_seconds(f"{options.server_cores},{options.reader_cores}", hub_egress.STEAL_FIELD_INDEX)
+
+
 def run_site(index, workload, options, ready, stop):
     """Keep MIN_REQUEST_COUNT ranges open. A slow site starts to read each one only after SLOW_RANGE_SECONDS."""
 
@@ -111,6 +115,7 @@ def measure_burst(workload, options) -> dict[str, float]:
         site.start()
     try:
         ready.wait(hub_egress.TIMEOUT_SECONDS)
+        steal_seconds = -count_steal_seconds(options)
         samples = [(time.monotonic(), count_link_bytes())]
         time.sleep(1)
         samples.append((time.monotonic(), count_link_bytes()))
@@ -120,6 +125,7 @@ def measure_burst(workload, options) -> dict[str, float]:
                 durations.append(time_save(publisher, size, upload_rate))
                 time.sleep(SAVE_PAUSE_SECONDS)
         samples.append((time.monotonic(), count_link_bytes()))
+        steal_seconds += count_steal_seconds(options)
     finally:
         for site in sites:
             site.kill()
@@ -135,6 +141,7 @@ def measure_burst(workload, options) -> dict[str, float]:
         "save p50 s": statistics.median(save_seconds[SAVE_SIZES[-1]]),
         "save max s": max(save_seconds[SAVE_SIZES[-1]]),
         "small save p50 s": statistics.median(save_seconds[SAVE_SIZES[0]]),
+        "steal": steal_seconds / (samples[-1][0] - samples[0][0]),
     }
 
 

@@ -104,7 +104,7 @@ class ModelSender:
 
         self.tasks += [asyncio.create_task(request_forever(client)) for client in list(clients) * request_count]
 
-    def start_controller(self, round_trip_seconds=0.01):
+    def start_controller(self, round_trip_seconds=0.01, **options):
         """Return the peers. One whose `actual_seconds` is None refuses connections."""
 
         def create_peer(name):
@@ -119,7 +119,7 @@ class ModelSender:
             return peer
 
         peers = [create_peer("hub-2"), create_peer("hub-3")]
-        controller = WindowController(self.scheduler, lambda: peers)
+        controller = WindowController(self.scheduler, lambda: peers, **options)
         self.tasks.append(asyncio.create_task(repeat_forever(controller.adjust_window)))
         return peers
 

@@ -8,6 +8,7 @@ import pytest
 
 from replayhub.concurrency import get_time
 from replayhub.errors import BusyError
+from replayhub.node.window_control import RELAY_QUEUE_SECONDS
 from replayhub.transfer.events import Priority
 from replayhub.transfer.flow_control import RANGE_BYTES, REFUSAL_SECONDS
 from replayhub.transport.send_scheduler import INITIAL_WINDOW_BYTES, SendScheduler
@@ -163,6 +164,16 @@ async def test_lasting_delay_of_all_probes_leaves_remote_clients_most_of_the_lin
     for peer in peers:
         peer.actual_seconds += 0.03
     assert await sender.measure_rate(4, warm_up_seconds=6) > 0.85 * HUB_RATE
+
+
+@run_simulated
+async def test_relay_fills_its_uplink_while_its_own_and_its_clients_downlinks_have_queues():
+    sender = ModelSender(125e6)
+    for peer in sender.start_controller(0.06, min_queue_seconds=RELAY_QUEUE_SECONDS):
+        peer.actual_seconds += 0.05
+    sender.start_clients(SITES[:6], request_count=6, round_trip_seconds=0.11)
+    assert await sender.measure_rate(4, warm_up_seconds=4) > 0.95 * sender.link_rate
+    assert max(sender.backlog_seconds) < 0.25
 
 
 @run_simulated

@@ -25,15 +25,23 @@ RATE_SAMPLE_COUNT = 512  # At least 30 s with a backlog. Idle time does not coun
 TARGET_DELAY_SECONDS = 0.006  # BBR queues about one round trip, so a full link with near clients shows little more.
 JITTER_FRACTION = 0.15  # Of the round trip. It adds to the target.
 MIN_QUEUE_SECONDS = 0.02  # What the smallest window holds beyond a round trip.
-LONG_QUEUE_SECONDS = 0.1  # Beyond the target, it shows that the link has become slower.
+# A relay's full downlink delays probes and acknowledgements alike. And it refuses ranges during its own saves.
+RELAY_QUEUE_SECONDS = 0.12
+LONG_QUEUE_SECONDS = 0.1  # Beyond the smallest window's queue, it shows that the link has become slower.
 INCREASE_FACTOR = 1.4  # With no delay. It falls to 1 at the target.
 DECREASE_FACTOR = 0.88
 
 
 class WindowController:
-    def __init__(self, scheduler: SendScheduler, list_peers: Callable[[], list[HubLink]]) -> None:
+    def __init__(
+        self,
+        scheduler: SendScheduler,
+        list_peers: Callable[[], list[HubLink]],
+        min_queue_seconds: float = MIN_QUEUE_SECONDS,
+    ) -> None:
         self._scheduler = scheduler
         self._list_peers = list_peers
+        self._min_queue_seconds = min_queue_seconds
         self._round_trips: dict[str, deque[float]] = defaultdict(lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
         self._deliveries: deque[tuple[float, float]] = deque(maxlen=AVERAGED_INTERVAL_COUNT)  # Bytes and seconds.
         self._rates: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
@@ -54,7 +62,7 @@ class WindowController:
         # One late reply is jitter. A queue delays two in succession.
         queue_seconds, self._last_delay_seconds = min(delay_seconds, self._last_delay_seconds), delay_seconds
         window_bytes = scheduler.window_bytes
-        if queue_seconds > target_seconds + LONG_QUEUE_SECONDS:
+        if queue_seconds > self._min_queue_seconds + LONG_QUEUE_SECONDS:
             window_bytes *= DECREASE_FACTOR * LONG_QUEUE_SECONDS / queue_seconds
             self._rates.clear()
         elif queue_seconds > target_seconds:
@@ -63,7 +71,7 @@ class WindowController:
             window_bytes *= INCREASE_FACTOR ** max(0.0, 1 - delay_seconds / target_seconds)
         delivered_bytes, seconds = map(sum, zip(*self._deliveries, strict=True))
         self._rates.append(delivered_bytes / seconds)
-        min_bytes = max(self._rates) * (round_trip_seconds + MIN_QUEUE_SECONDS)
+        min_bytes = max(self._rates) * (round_trip_seconds + self._min_queue_seconds)
         min_bytes *= UPLOAD_WINDOW_FACTOR if scheduler.upload_count else 1
         scheduler.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, min_bytes, window_bytes))
 

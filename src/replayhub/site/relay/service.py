@@ -10,7 +10,7 @@ from replayhub.concurrency import repeat_forever
 from replayhub.errors import AuthenticationError, BusyError, InvalidRequestError, PermissionDeniedError
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
-from replayhub.node.window_control import WindowController
+from replayhub.node.window_control import RELAY_QUEUE_SECONDS, WindowController
 from replayhub.site.relay.announcer import RelayAnnouncer
 from replayhub.site.relay.stored_files import StoredFiles
 from replayhub.store.volume import Chunk
@@ -49,7 +49,7 @@ class RelayService:
         return [
             self.announcer.announce_to_hubs(),
             self._scheduler.grant_turns(),
-            repeat_forever(WindowController(self._scheduler, rank_hubs).adjust_window),
+            repeat_forever(WindowController(self._scheduler, rank_hubs, RELAY_QUEUE_SECONDS).adjust_window),
             repeat_forever(lambda: self.files.fetch_new_segments(lambda: self.announcer.listener)),
             self.files.expire_retained(),
         ]
