@@ -113,7 +113,8 @@ class StoredFiles:
             raise NotFoundError(f"The relay does not hold the stored file of segment {segment_id}.")
         with contextlib.closing(file):
             read_chunks = create_chunk_reader(file, self._environment.run_blocking)
-            yield SegmentSource(file.size, read_chunks, segment_id, create_range_locator(file))
+            locate_range = create_range_locator(file, self._environment.run_blocking)
+            yield SegmentSource(file.size, read_chunks, segment_id, locate_range)
 
     async def _wait_for_add(self, segment_id: str) -> Add:
         """Only what hubs have saved for another site is served, so none of this hospital's data leaves here."""
