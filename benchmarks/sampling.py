@@ -12,9 +12,9 @@ from pathlib import Path
 
 from benchmarks.scale.history import build_catalog, open_database
 from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.group_index import GroupIndex
 from replayhub.concurrency import cancel_tasks
 from replayhub.errors import UnavailableError
-from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.delivery.sampling import SegmentSampler
 from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, SampleSegments
 

@@ -22,6 +22,7 @@ SCENARIOS = {
     "rebuild": payloads.run_rebuild_scenario,
     "rebuild-large": payloads.run_large_rebuild_scenario,
     "prune-latency": prune.run_latency_scenario,
+    "prune-wan": prune.run_wan_scenario,
     "cap-lag": cap_lag.run_scenario,
     "prune-space": prune.run_space_scenario,
 }

@@ -3,12 +3,18 @@
 import dataclasses
 import datetime
 import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
 
 from benchmarks.scale import history
 from benchmarks.scale.network import (
     Scale,
     check_lookups,
     create_network,
+    create_site_channel,
     execute_sql,
     get_status,
     report_duration,
@@ -16,18 +22,32 @@ from benchmarks.scale.network import (
     start_nodes,
     wait_until,
 )
-from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown
+from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown, save_segment
+from benchmarks.scale.wan import Wan, create_wan_inventory
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE
+from replayhub.client.listing import iterate_segments
 from replayhub.hub.retention.capacity import EFFICIENT_PRUNE_SIZE
+from replayhub.segment.encoding import encode_segment
+from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.admin import PruneSegments
+from replayhub.transport.messages.status import ListSegments, SegmentFilter
 
 RECORD_COUNT = 2000
+WAN_PRUNED_COUNT = 100_000
+
+
+def _get_time(number: int) -> float:
+    """Return a time just before that of the history's segment `number`."""
+    return history.FIRST_TIME + (number - 0.5) * history.SECONDS_PER_SEGMENT
+
+
+def _format_time(number: int) -> str:
+    return datetime.datetime.fromtimestamp(_get_time(number), datetime.UTC).isoformat()
 
 
 def run_latency_scenario(scale: Scale, duration_seconds: float) -> None:
     pruned_count = scale.segment_count // 4
-    cutoff = history.FIRST_TIME + (pruned_count - 0.5) * history.SECONDS_PER_SEGMENT
-    until = datetime.datetime.fromtimestamp(cutoff, datetime.UTC).isoformat()
+    until = _format_time(pruned_count)
     with create_network(scale) as network:
         hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
         start_nodes(hubs)
@@ -44,6 +64,46 @@ def run_latency_scenario(scale: Scale, duration_seconds: float) -> None:
         ]
         for hub in hubs:
             check_lookups(hub, *(map(history.get_segment_id, numbers) for numbers in samples))
+
+
+def _time_saves(channel: BlockingChannel, is_done: Callable[[], bool]) -> list[float]:
+    """Save small segments one at a time. Large ones would measure the process that forwards the packets."""
+    durations = []
+    while not is_done():
+        segment = encode_segment({"payload": np.frombuffer(random.randbytes(1000), "u1")}, "probe")
+        start_time = time.monotonic()
+        save_segment(channel, segment)
+        durations.append(time.monotonic() - start_time)
+    return durations
+
+
+def run_wan_scenario(scale: Scale, duration_seconds: float) -> None:
+    """List a few segments, and prune many, with 120 ms between the hubs."""
+    pruned_count = min(WAN_PRUNED_COUNT, scale.segment_count // 2)
+    with create_network(scale, inventory=create_wan_inventory(scale.hub_count)) as network:
+        hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
+        Wan(hubs, round_trip_seconds=0.12)
+        channel, idle_end_time = create_site_channel(site, hubs[0]), time.monotonic() + duration_seconds
+        idle = _time_saves(channel, lambda: time.monotonic() > idle_end_time)
+        middle_number = scale.segment_count // 2
+        for name, segment_filter in {
+            "a task without segments": SegmentFilter(tasks=["absent"]),
+            "one task of one site": SegmentFilter([history.TASKS[-1]], ["hospital-07"]),
+            "20 minutes": SegmentFilter(since=_get_time(middle_number), until=_get_time(middle_number + 1000)),
+        }.items():
+            with report_duration(f"listing of {name}"):
+                entries = list(iterate_segments(hubs[0].create_channel().call, ListSegments(segment_filter)))
+            report_figure("its segments", len(entries))
+        with ThreadPoolExecutor(1) as pool, report_duration(f"prune of {pruned_count:,} segments"):
+            options = f"--hub={hubs[0].name}", f"--until={_format_time(pruned_count)}", f"--expect-count={pruned_count}"
+            prune = pool.submit(network.run_command, "prune", "--reason=benchmark", *options)
+            loaded = _time_saves(channel, prune.done)
+        prune.result()
+        for name, durations in ("idle", idle), ("during the prune", loaded):
+            report_figure(f"save p50, {name}", np.median(durations) * 1e3, "ms")
+            report_figure(f"slowest save, {name}", max(durations[1:]) * 1e3, "ms")
+        live_count = scale.segment_count - pruned_count + len(idle) + len(loaded)
+        wait_until(lambda: all(get_status(hub).segment_count == live_count for hub in hubs), "the prune everywhere")
 
 
 def run_space_scenario(scale: Scale, _duration_seconds: float) -> None:

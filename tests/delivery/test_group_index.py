@@ -8,10 +8,10 @@ from unittest import mock
 import pytest
 
 from benchmarks.scale.history import open_database
+from replayhub.catalog import group_blocks, group_index
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Prune
-from replayhub.site.catalog import group_blocks, group_index
 from replayhub.site.delivery import pull_scan
 from tests.catalog.helpers import merge_records
 from tests.harness import get_sorted_ids

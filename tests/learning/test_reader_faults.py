@@ -9,11 +9,11 @@ from unittest import mock
 import pytest
 
 from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.group_blocks import Group
 from replayhub.client.connection import NodeConnection
 from replayhub.client.reader import Reader
 from replayhub.errors import OverloadedError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import encode_segment
-from replayhub.site.catalog.group_blocks import Group
 from replayhub.site.delivery.sampling import replace_positions
 from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.reader import SampleSegments

@@ -5,9 +5,9 @@ import pytest
 
 from benchmarks.scale.history import open_database
 from replayhub import UnavailableError
+from replayhub.catalog import group_index
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Add, Prune
-from replayhub.site.catalog import group_index
 from replayhub.site.delivery import sampling
 from replayhub.transport.messages.reader import SampleSegments
 from tests.catalog.helpers import merge_records

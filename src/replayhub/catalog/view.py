@@ -195,9 +195,14 @@ class CatalogView:
         self, positions: list[int], matches: Callable[[Add], bool] = lambda _add: True
     ) -> dict[int, Add]:
         """Like `read_adds` for sorted `positions`, without the further adds of a segment that has several."""
+        return self.select_listed_adds(
+            self.read_sorted_adds(positions), range(positions[0], positions[-1] + 1), matches
+        )
+
+    def read_sorted_adds(self, positions: list[int]) -> dict[int, Add]:
+        """Like `read_adds`, with a range scan if the sorted `positions` are consecutive."""
         span = range(positions[0], positions[-1] + 1)
-        adds = self.read_adds(span if len(span) == len(positions) else positions)
-        return self.select_listed_adds(adds, span, matches)
+        return self.read_adds(span if len(span) == len(positions) else positions)
 
     def select_listed_adds(
         self, adds: dict[int, Add], span: range, matches: Callable[[Add], bool] = lambda _add: True

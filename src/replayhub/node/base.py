@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Coroutine, Iterable, Mapping
 from typing import Any, TypeVar, cast
 
 from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.group_index import GroupIndex
 from replayhub.catalog.settings import (
     HUB_BOOTSTRAP_TYPES,
     AnySetting,
@@ -24,6 +25,7 @@ from replayhub.node.environment import Environment
 from replayhub.node.fetcher import SegmentFetcher
 from replayhub.node.follower import CatalogFollower
 from replayhub.node.links import HubLink, HubLinks
+from replayhub.node.listing import list_page
 from replayhub.node.progress import ThroughputMonitor
 from replayhub.node.prune_cleanup import PruneCleanup
 from replayhub.node.range_downloader import RangeDownloader
@@ -36,7 +38,7 @@ from replayhub.store.volume import DiskError
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages.base import Empty, R, Request
 from replayhub.transport.messages.replication import ReportCorruption
-from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentFilter, SegmentPage
+from replayhub.transport.messages.status import LinkStatus, ListSegments, SegmentEntry, SegmentPage
 from replayhub.transport.messages.sync import HubState, Ping
 from replayhub.transport.service import Principal, Route, SegmentSource
 
@@ -65,6 +67,7 @@ class Node(abc.ABC):
         self.credential_expiry_time: float | None = None  # Set by the process that holds the credentials.
         self.database = environment.database
         self.catalog = Catalog(self.database, initial_settings)
+        self.group_index = GroupIndex(self.catalog)
         self.links = HubLinks(environment, self.catalog, name)
         self.disk = DiskIdentity(environment, self.links.changed)
         self.rollback_check = RollbackCheck(self.disk, self.links)
@@ -124,6 +127,7 @@ class Node(abc.ABC):
                 self.start_task(repeat_forever(self.cache.release_disk_space, FREE_SPACE_CHECK_INTERVAL_SECONDS))
                 self.start_task(repeat_forever(self._prune_cleanup.delete_quarantined))
                 self.start_task(repeat_forever(lambda: complete_bulk_load(self.catalog.id_index, self.links)))
+                self.start_task(repeat_forever(self.group_index.index_ahead))
                 self.start_task(repeat_forever(self.auditor.run_pass))
                 self.start_task(repeat_forever(self.auditor.repair_damaged_rows, ROW_REPAIR_INTERVAL_SECONDS))
                 for work in self.list_background_work():
@@ -236,24 +240,9 @@ class Node(abc.ABC):
         generation, position = parse_page_token(request.page_token or f"{self.disk.generation}:0")
         if generation != self.disk.generation:
             raise ConflictError(f"page_token is from another node, or {self.name} was rebuilt. Restart the listing.")
-        if not (request.may_omit_uncertain or request.filter.is_time_uncertain):
-            self._check_times_certain(request.filter, position)
-        adds, next_position = self.catalog.list_page(position, request.filter.matches)
+        adds, next_position = list_page(self.catalog, self.group_index, position, request)
         next_page_token = None if next_position is None else f"{generation}:{next_position}"
         return SegmentPage(list(map(SegmentEntry.from_add, adds)), next_page_token)
-
-    def _check_times_certain(self, segment_filter: SegmentFilter, position: int) -> None:
-        """Refuse the page at `position` if it omits a possible match, or the caller would report a complete recall."""
-        if segment_filter.since is None and segment_filter.until is None:
-            return
-        adds, _ = self.catalog.list_page(
-            position, lambda add: segment_filter.may_match(add) and not segment_filter.matches(add)
-        )
-        if adds:
-            raise InvalidRequestError(
-                f"The clocks disagreed when segment {adds[0].id} was saved, so it may be in the time range. "
-                "Set may_omit_uncertain and list such segments with is_time_uncertain, or select without a time."
-            )
 
     def list_bootstrap_settings(self) -> list[AnySetting]:
         """Return what this node would need to reach its hubs with an empty catalog."""

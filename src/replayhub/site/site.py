@@ -22,7 +22,6 @@ from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import Cursor, CursorStore
 from replayhub.site.agents.own_segments import OwnSegments
 from replayhub.site.agents.sessions import Sessions
-from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.catalog.imported_adds import ImportedAdds
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.catalog.mirror import CatalogMirror
@@ -103,7 +102,7 @@ class Site(Node):
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
         self.outbox_monitor = monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
-        self.group_index = index = GroupIndex(self.catalog)
+        index = self.group_index
         own_segments = OwnSegments(self.name, self.catalog, self.cursors, self.outbox.find_published)
         self.sessions = Sessions(self, self.cursors, own_segments, index, self.mirror, options.network_id)
         self._needs = needs = AgentDemand(self.catalog, self.cursors.by_agent, own_segments)
@@ -226,7 +225,6 @@ class Site(Node):
             self.egress.release_held_entries(),
             repeat_forever(self.relay_discovery.refresh_links),
             *(self.relay.list_background_work(self.mirror.rank_hubs) if self.relay else ()),
-            repeat_forever(self.group_index.index_ahead),
             repeat_forever(lambda: self._leases.release_on_rollback(self.links.changed)),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),

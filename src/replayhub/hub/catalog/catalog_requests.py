@@ -27,7 +27,11 @@ from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, Record
 from replayhub.transport.service import Principal
 
 SCRUB_PAGE_COUNT = 1024  # Database pages per request. A checkpoint can wait for them.
-BULK_PRUNE_RECORD_SIZE = 128  # An upload's commit can wait behind one record, and each ID rewrites about two pages.
+# An upload's commit can wait behind one window of a prune, whose IDs each rewrite about two pages. A save takes several
+# round trips between hubs anyway, so a window has as many IDs as a hub applies in about one.
+MIN_PRUNE_WINDOW_SIZE = 128
+MAX_PRUNE_WINDOW_SIZE = 2048
+PRUNED_IDS_PER_SECOND = 18_000
 
 
 class CatalogRequests:
@@ -55,8 +59,12 @@ class CatalogRequests:
         return await catch_up_with_members(self._node, lambda name: not list_unconfirmed_hubs(self._node, name))
 
     async def handle_prune(self, principal: Principal, request: PruneSegments) -> Dot | None:
+        round_trip_seconds = min((link.round_trip_seconds for link in self._node.links.list_reachable()), default=0.0)
+        window_size = min(
+            max(int(round_trip_seconds * PRUNED_IDS_PER_SECOND), MIN_PRUNE_WINDOW_SIZE), MAX_PRUNE_WINDOW_SIZE
+        )
         # R2: this returns only once each ID has a prune in effect, which is on two hubs.
-        return await self._author.publish_prunes(request.ids, principal.name, request.reason, BULK_PRUNE_RECORD_SIZE)
+        return await self._author.publish_prunes(request.ids, principal.name, request.reason, window_size)
 
     async def handle_get_propagation(self, _principal: Principal, _request: GetPrunePropagation) -> Propagation:
         prune_heads, site_heads = self._catalog.get_heads(Kind.PRUNE), self._sync.site_heads

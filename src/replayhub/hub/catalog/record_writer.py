@@ -53,25 +53,34 @@ class RecordWriter:
             self._catalog.check_not_pruned(upload.id)
 
     async def publish_prunes(
-        self, segment_ids: Sequence[str], actor: str, reason: str, record_size: int = MAX_IDS_PER_PRUNE
+        self, segment_ids: Sequence[str], actor: str, reason: str, window_size: int = MAX_IDS_PER_PRUNE
     ) -> Dot | None:
-        """Prune the IDs that are not pruned yet, with pauses between records so that uploads can commit."""
-        dot, busy_seconds = None, 0.0
-        for start in range(0, len(segment_ids), record_size):
+        """Prune the IDs that are not pruned yet. So that uploads can commit, at most `window_size` are pending."""
+        record_size, unique_ids = min(window_size, MAX_IDS_PER_PRUNE), list(dict.fromkeys(segment_ids))
+        dots: list[Dot] = []
+        window_count, busy_seconds = window_size // record_size, 0.0
+        for start in range(0, len(unique_ids), record_size):
             await asyncio.sleep(min(busy_seconds, MAX_PRUNE_PAUSE_SECONDS))
             start_time = get_time()
-            batch = set(segment_ids[start : start + record_size])
-            lookup = self._catalog.look_up(batch)
-            if new_ids := sorted(batch - lookup.prunes.keys()):
-                adds = [add for segment_adds in lookup.adds.values() for add in segment_adds.values()]
-                tasks, agents = tuple(sorted({add.task for add in adds})), tuple(sorted({add.agent for add in adds}))
-                prune = Prune(pack_ids(new_ids), actor, reason, self._get_wall_time(), tasks, agents)
+            if prune := self._create_prune(unique_ids[start : start + record_size], actor, reason):
                 try:
-                    dot = await self.publish_records(Kind.PRUNE, [prune])
+                    dots.append(await self._append_records(Kind.PRUNE, [prune]))
                 except StorageFullError:  # The write was rolled back, and has released a part of the catalog's reserve.
-                    dot = await self.publish_records(Kind.PRUNE, [prune])
-            busy_seconds = get_time() - start_time
-        return dot
+                    dots.append(await self._append_records(Kind.PRUNE, [prune]))
+            if len(dots) >= window_count:
+                await self._wait_for_effect(dots[-window_count])
+            if window_count == 1:  # Otherwise the round trips are the pauses.
+                busy_seconds = get_time() - start_time
+        # R2: the records of a stream take effect in order.
+        return await self._wait_for_effect(dots[-1]) if dots else None
+
+    def _create_prune(self, segment_ids: list[str], actor: str, reason: str) -> Prune | None:
+        lookup = self._catalog.look_up(segment_ids)
+        if not (new_ids := sorted(set(segment_ids) - lookup.prunes.keys())):
+            return None
+        adds = [add for segment_adds in lookup.adds.values() for add in segment_adds.values()]
+        tasks, agents = tuple(sorted({add.task for add in adds})), tuple(sorted({add.agent for add in adds}))
+        return Prune(pack_ids(new_ids), actor, reason, self._get_wall_time(), tasks, agents)
 
     def resolve_version(self, setting_type: type[Setting], name: str, requested_version: int | None) -> int:
         """Return the version for an operator's change of a key. Publish the change without an await in between.
@@ -100,8 +109,13 @@ class RecordWriter:
         await self.publish_records(Kind.SETTING, records)
 
     async def publish_records(self, kind: Kind, records: Sequence[msgspec.Struct]) -> Dot:
+        return await self._wait_for_effect(await self._append_records(kind, records))
+
+    async def _append_records(self, kind: Kind, records: Sequence[msgspec.Struct]) -> Dot:
         self.check_writable()
-        dot = await self._catalog.append_records(create_stream_id(self._origin, kind), records)
+        return await self._catalog.append_records(create_stream_id(self._origin, kind), records)
+
+    async def _wait_for_effect(self, dot: Dot) -> Dot:
         # R2: a dot is in effect only after a second hub has committed the record and this hub has committed that fact.
         if await self._catalog.changed.wait_until(
             lambda: self._catalog.is_in_effect(dot), CONFIRMATION_TIMEOUT_SECONDS

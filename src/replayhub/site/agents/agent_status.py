@@ -3,10 +3,10 @@
 import math
 
 from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.group_index import split_by_stream
 from replayhub.catalog.records import decode_add
 from replayhub.catalog.view import CatalogView
 from replayhub.site.agents.cursors import Cursor
-from replayhub.site.catalog.group_index import split_by_stream
 
 MAX_SAMPLE_SIZE = 4096  # The adds that one status reads, for all agents together.
 

@@ -8,10 +8,10 @@ from collections.abc import Iterator
 from random import Random
 
 from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.group_blocks import Group
+from replayhub.catalog.group_index import PAGE_POSITION_COUNT, GroupIndex, iterate_newest
 from replayhub.catalog.records import Add
 from replayhub.catalog.view import CatalogView
-from replayhub.site.catalog.group_blocks import Group
-from replayhub.site.catalog.group_index import PAGE_POSITION_COUNT, GroupIndex, iterate_newest
 from replayhub.transport.messages.agent import Sample
 
 

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set, reserve_unknown_dots
+from replayhub.catalog.group_index import GroupIndex
 from replayhub.catalog.settings import SiteRegistration
 from replayhub.errors import (
     AgentFencedError,
@@ -36,7 +37,6 @@ from replayhub.site.agents.rejections import (
     merge_rejected_ids,
     merge_rejections,
 )
-from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.transport.messages.agent import (
     Checkpoint,

@@ -8,13 +8,13 @@ from dataclasses import replace
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, PullFilter
+from replayhub.catalog.group_blocks import Group
+from replayhub.catalog.group_index import PAGE_POSITION_COUNT, GroupIndex, iterate_newest, split_by_stream
 from replayhub.catalog.records import Add
 from replayhub.catalog.view import CatalogView
 from replayhub.node.environment import Environment
 from replayhub.site.agents.cursors import Cursor, CursorStore
 from replayhub.site.agents.sessions import Sessions
-from replayhub.site.catalog.group_blocks import Group
-from replayhub.site.catalog.group_index import PAGE_POSITION_COUNT, GroupIndex, iterate_newest, split_by_stream
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.transport.messages.agent import Backlog, GetBacklog, SkipBacklog, SkipResult
 from replayhub.transport.service import Principal

@@ -5,11 +5,11 @@ from collections import defaultdict
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import PullFilter
+from replayhub.catalog.group_blocks import Group
+from replayhub.catalog.group_index import PAGE_POSITION_COUNT
 from replayhub.catalog.view import CatalogView
 from replayhub.site.agents.cursors import Cursor
 from replayhub.site.agents.rejections import find_rejected_positions
-from replayhub.site.catalog.group_blocks import Group
-from replayhub.site.catalog.group_index import PAGE_POSITION_COUNT
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.store.cache import SegmentCache
 

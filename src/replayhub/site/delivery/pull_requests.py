@@ -8,13 +8,13 @@ from dataclasses import replace
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import PullFilter
+from replayhub.catalog.group_index import GroupIndex
 from replayhub.catalog.records import Add
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError
 from replayhub.node.base import Node
 from replayhub.site.agents.cursors import Cursor, CursorStore, Session
 from replayhub.site.agents.sessions import SKIPPED_KEY, Sessions
-from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.delivery.batch_leases import BatchLeases
 from replayhub.site.delivery.demand import AgentDemand

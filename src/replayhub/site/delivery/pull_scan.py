@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import PullFilter
+from replayhub.catalog.group_index import GroupIndex, iterate_newest, split_by_stream
 from replayhub.catalog.records import Add
 from replayhub.catalog.view import CatalogView
 from replayhub.concurrency import get_time
 from replayhub.site.agents.cursors import Cursor
-from replayhub.site.catalog.group_index import GroupIndex, iterate_newest, split_by_stream
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.fair_queue import RoundRobin

@@ -7,10 +7,10 @@ from collections.abc import Iterable, Sequence
 from random import Random
 
 from replayhub.catalog.bitmap import BitMap64
+from replayhub.catalog.group_blocks import Group
+from replayhub.catalog.group_index import GroupIndex
 from replayhub.catalog.records import Add
 from replayhub.catalog.view import CatalogView
-from replayhub.site.catalog.group_blocks import Group
-from replayhub.site.catalog.group_index import GroupIndex
 from replayhub.transport.messages.reader import BalanceField, SampleSegments
 
 

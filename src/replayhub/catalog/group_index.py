@@ -1,22 +1,35 @@
-"""The positions of each task and site, which all of a site's agents and readers share."""
+"""The positions of each task and site, and their times. Listings use it, and all of a site's agents and readers."""
 
 import asyncio
 import heapq
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.dot_sets import PullFilter
+from replayhub.catalog.group_blocks import (
+    BLOCK_BITS,
+    ZONE_BITS,
+    Block,
+    Group,
+    GroupBlocks,
+    TimeRange,
+    get_block_span,
+    get_zone_span,
+    list_zone_numbers,
+)
+from replayhub.catalog.records import Add
 from replayhub.catalog.rows import create_position, read_gaps, split_position
 from replayhub.catalog.view import CatalogView
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
-from replayhub.site.catalog.group_blocks import BLOCK_BITS, Block, Group, GroupBlocks, get_block_span
 
 PAGE_POSITION_COUNT = 1024
+WINDOW_POSITION_COUNT = 2**17
+MAX_WINDOW_COUNT = 8  # For one page of a listing.
 MAX_INDEXING_SECONDS = 5.0  # For one request. Its retry continues the work.
 MAX_UNSTORED_PAGE_COUNT = 256
 STORE_INTERVAL_SECONDS = 1.0
@@ -29,6 +42,7 @@ class GroupIndex:
         self._catalog = catalog
         self._positions: dict[Group, BitMap64] = defaultdict(BitMap64)
         self._duplicates = BitMap64()  # The further adds of segments that have several.
+        self._time_ranges: dict[int, TimeRange] = {}  # By zone. A range never shrinks.
         self._indexed = BitMap64()
         self._stale = BitMap64()  # Indexed positions that were collected or restored afterwards.
         self._rewritten = BitMap64()  # The same, for blocks that are not loaded yet.
@@ -57,6 +71,32 @@ class GroupIndex:
         matching = (members for group, members in self._positions.items() if pull_filter.matches_group(*group))
         return (positions & self._indexed).difference(self._stale, *matching)
 
+    def select_candidates(
+        self, start_position: int, limit: int, names: PullFilter, times: TimeRange
+    ) -> tuple[list[int], int | None]:
+        """Return up to `limit` positions from `start_position` on that may match, and the start of the next ones.
+
+        P5: it omits only positions that are indexed and have not changed since, so it needs no complete index.
+        """
+        candidates: list[int] = []
+        listed = self._catalog.add_positions
+        for _ in range(MAX_WINDOW_COUNT):
+            if (first_position := next(listed.iter_equal_or_larger(start_position), None)) is None:
+                return candidates, None
+            span = range(first_position, first_position + WINDOW_POSITION_COUNT)
+            window = listed & BitMap64(span)
+            for number in list_zone_numbers(span):
+                zone = self._time_ranges.get(number)
+                if zone and (zone.latest_time < times.earliest_time or zone.earliest_time > times.latest_time):
+                    window -= (BitMap64(get_zone_span(number)) & self._indexed) - self._stale
+            if window and names != PullFilter():
+                window -= self.select_unmatched(window, names)
+            candidates += itertools.islice(window, limit + 1 - len(candidates))
+            if len(candidates) > limit:
+                return candidates[:limit], candidates[limit]
+            start_position = span.stop
+        return candidates, next(listed.iter_equal_or_larger(start_position), None)
+
     async def index_ahead(self) -> None:
         """Load, extend and store the index before a request needs it, in at most half of the event loop's time."""
         catalog = self._catalog
@@ -76,7 +116,9 @@ class GroupIndex:
             self._drop_stale()
             span = BitMap64(get_block_span(number := self._unstored_numbers.pop()))
             groups = {group: part for group, positions in self._positions.items() if (part := positions & span)}
-            await self._blocks.write_block(number, Block(groups, self._duplicates & span))
+            zone_numbers = list_zone_numbers(get_block_span(number))
+            time_ranges = {key: self._time_ranges[key] for key in zone_numbers if key in self._time_ranges}
+            await self._blocks.write_block(number, Block(groups, self._duplicates & span, time_ranges))
         if len(catalog.add_positions) - len(self._indexed) < PAGE_POSITION_COUNT:
             await asyncio.sleep(STORE_INTERVAL_SECONDS)
 
@@ -91,10 +133,22 @@ class GroupIndex:
             if live := positions - excluded:
                 self._positions[group] |= live
         self._duplicates |= block.duplicates - excluded
+        for zone_number, time_range in block.time_ranges.items():
+            self._extend_time_range(zone_number, time_range)
         self._indexed |= (gaps.union(*block.groups.values()) - self._rewritten) & self._catalog.add_positions
         self._indexed.run_optimize()
         self._unloaded_numbers.pop()
         return True
+
+    def _extend_time_range(self, zone_number: int, times: Iterable[float]) -> None:
+        times = [*times, *self._time_ranges.get(zone_number, ())]
+        self._time_ranges[zone_number] = TimeRange(min(times), max(times))
+
+    def _index_times(self, adds: dict[int, Add]) -> None:
+        for zone_number, positions in itertools.groupby(adds, lambda position: position >> ZONE_BITS):
+            zone_adds = [adds[position] for position in positions]
+            earliest_times = [add.earliest_time for add in zone_adds if add.earliest_time is not None]
+            self._extend_time_range(zone_number, [add.time for add in zone_adds] + earliest_times)
 
     def _mark_stale(self, positions: list[int]) -> None:
         self._stale |= self._indexed & BitMap64(positions)
@@ -119,10 +173,11 @@ class GroupIndex:
         unindexed = positions - self._indexed
         if page := list(itertools.islice(unindexed, PAGE_POSITION_COUNT)):
             span = range(page[0], page[-1] + 1)
-            adds = self._catalog.read_adds(span if len(span) == len(page) else page)
+            adds = self._catalog.read_sorted_adds(page)
             self._duplicates.update(adds.keys() - self._catalog.select_listed_adds(adds, span).keys())
             for position, add in adds.items():
                 self._positions[Group(add.task, add.site)].add(position)
+            self._index_times(adds)
             self._unstored_numbers.update(position >> BLOCK_BITS for position in adds)
             self._indexed.update(page)
             self._indexed.run_optimize()
