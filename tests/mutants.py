@@ -47,8 +47,8 @@ MUTANTS = {
     "R4": Mutant(
         'A hub answers "saved" without the second copy',
         "hub/replication/upload.py",
-        ", self._forward_segment(incoming, upload))",
-        ")",
+        "self._forward_segment(incoming, upload))",
+        "self._replicas.index.schedule_checks([]))",
         "test_safety_rules.py::test_hubs_that_save_concurrently_store_two_copies_of_distinct_records",
         "lacks a copy",
     ),
@@ -98,8 +98,8 @@ MUTANTS = {
     "R7-decode": Mutant(
         "A hub trusts the checksum of an uploaded compressed file",
         "hub/replicas/store.py",
-        "await self._files.verify_decompressed(incoming.id, header, read_chunks, incoming.size)",
-        "pass",
+        ", self._files.verify_while_arriving(incoming))",
+        ")",
         "test_safety_rules.py::test_hub_refuses_a_compressed_file_that_matches_its_checksum_but_not_its_id",
         "DID NOT RAISE",
     ),

@@ -4,9 +4,10 @@ import math
 from collections import defaultdict
 from unittest.mock import patch
 
+from replayhub.node.upload_attempt import UploadAttempt
+
 from replayhub.concurrency import get_time
 from replayhub.hub.replication.upload import UploadReceiver
-from replayhub.node.upload_attempt import UploadAttempt
 from replayhub.site.outbox.uploader import Uploader
 
 FIRST_DEMOTION_SECONDS = 10.0

@@ -94,9 +94,23 @@ class SimulatedChannel:
 
         return await self._wait_for_response(self._send_request(handle_call), timeout_seconds)
 
-    async def put_segment(self, upload, chunks):
-        self._world.oracle.observe_upload(upload)
-        body = Body(self._world, self._process.name, self._target_name, upload.size)
+    async def put_range(self, upload, data, timeout_seconds):
+        async def generate_body():
+            yield data
+
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await self.put_segment(upload, generate_body(), timeout_seconds)
+        except TimeoutError:
+            raise UnreachableError(f"{self._target_name} did not answer in time.") from None
+
+    async def put_segment(self, upload, chunks, timeout_seconds=TRANSFER_TIMEOUT_SECONDS):
+        """Stream a body, as agents and operators do."""
+        if not upload.start and (upload.stop or not upload.upload_id):
+            self._world.oracle.observe_upload(upload)
+        self._world.counts["transfer: range uploaded"] += upload.start < upload.stop
+        length = upload.stop - upload.start if upload.upload_id else upload.size
+        body = Body(self._world, self._process.name, self._target_name, length)
 
         async def handle_put(node, principal, send_response):
             result = await node.put_segment(principal, upload, body.read_chunks())
@@ -111,7 +125,7 @@ class SimulatedChannel:
             await asyncio.wait([sending, response], return_when=asyncio.FIRST_COMPLETED)
             if sending.done():
                 sending.result()
-            return await self._wait_for_response(response, TRANSFER_TIMEOUT_SECONDS)
+            return await self._wait_for_response(response, timeout_seconds)
         finally:
             if response.done() and not response.cancelled():
                 body.close()

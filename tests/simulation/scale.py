@@ -25,11 +25,12 @@ PROPORTIONAL_CONSTANTS = [
     "store.incoming.MAX_AWAITED_BYTES",
     "transfer.state.SMALL_FILE_BYTES",
     "node.fetcher.TYPICAL_SEGMENT_BYTES",
-    "node.progress.BUFFERED_BYTES",
-    "node.progress.INITIAL_BYTES_PER_SECOND",
-    "node.progress.MIN_SAMPLE_BYTES",
-    "node.upload_attempt.DISK_QUEUE_BYTES",
-    "node.upload_attempt.LINK_QUEUE_BYTES",
+    "site.delivery.prefetch.INITIAL_BYTES_PER_SECOND",
+    "node.meters.MIN_SAMPLE_BYTES",
+    "node.range_uploader.DECODING_BYTES_PER_SECOND",
+    "hub.replication.partial_uploads.MAX_BACKLOG_BYTES",
+    "hub.replication.partial_uploads.MAX_CLIENT_BUFFERED_BYTES",
+    "hub.replication.partial_uploads.MAX_BUFFERED_BYTES",
 ]
 # A size threshold lies within the range of the agents' segments, so that a run has segments on both of its sides.
 FIXED_CONSTANTS = {

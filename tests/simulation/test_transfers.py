@@ -14,17 +14,18 @@ from replayhub.concurrency import RateLimiter, Signal, cancel_tasks, get_time
 from replayhub.errors import HashMismatchError, UnavailableError, UnreachableError
 from replayhub.node.fetcher import SegmentFetcher
 from replayhub.node.follower import CatalogFollower
-from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
-from replayhub.node.progress import ThroughputMonitor
+from replayhub.node.meters import DownloadMeter
 from replayhub.node.range_downloader import RangeDownloader
+from replayhub.node.range_uploader import OutgoingFile, RangeUploader
 from replayhub.segment.encoding import encode_segment
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.delivery.prefetch import Prefetcher
 from replayhub.site.delivery.prefetch_queue import Job
 from replayhub.store.cache import SegmentCache
 from replayhub.store.files import SegmentFiles
-from replayhub.transport.messages.base import Upload
+from replayhub.transfer.flow_control import INITIAL_RANGE_BYTES
+from replayhub.transport.messages.base import Upload, UploadResult
 from replayhub.transport.segment_sender import parse_range
 from replayhub.transport.service import Download
 from tests.harness.coroutines import run_simulated
@@ -67,9 +68,11 @@ class FakeHub(HubLink):
         self.requests.append(request)
         await asyncio.sleep(3600 if self.fault == "frozen" else 0)
 
-    async def put_segment(self, upload, chunks):
+    async def put_range(self, upload, data, _timeout_seconds):
         self.uploads.append(upload)
-        assert b"".join([chunk async for chunk in self._transfer_chunks(chunks, 0)]) == DATA
+        chunks = self._transfer_chunks(read_chunks(upload.start, upload.stop), upload.start)
+        assert b"".join([chunk async for chunk in chunks]) == data
+        return UploadResult("received" if data else "saved")
 
     @contextlib.asynccontextmanager
     async def get_segment(self, _segment_id, start=0, stop=None, **_options):
@@ -94,17 +97,17 @@ class FakeSite:
     def __init__(self, megabits_per_second):
         limiter = RateLimiter(megabits_per_second * 1e6 / 8)
         self.hubs = [FakeHub(f"hub-{index}", limiter) for index in range(3)]
-        self.monitor = ThroughputMonitor()
+        self.uploader = RangeUploader("site", lambda: 1, asyncio.create_task)
         self.standby_names, self.expected_size = frozenset(), SIZE
         self.downloader = RangeDownloader(
-            "site", self.monitor, lambda _id: self.hubs, lambda _id: self.standby_names, asyncio.create_task
+            "site", lambda _id: self.hubs, lambda _id: self.standby_names, asyncio.create_task
         )
 
     def get_transferred_bytes(self):
         return sum(hub.transferred_bytes for hub in self.hubs)
 
     async def upload_segment(self):
-        await upload_hedged(Upload(SEGMENT.id, SIZE), read_chunks, self.hubs.copy, self.monitor)
+        await self.uploader.upload_file(OutgoingFile(Upload(SEGMENT.id, SIZE), read_chunks, self.hubs.copy, SIZE))
 
     async def download_segment(self, should_suspend=lambda: False):
         cache = SegmentCache(create_files(), lambda: 10**9, lambda _segment_id: None)
@@ -126,9 +129,12 @@ async def test_shared_link_carries_each_byte_once(transfer, megabits_per_second)
     site = FakeSite(megabits_per_second)
     for concurrency in (4, 1, 1, 1, 1, 1, 4):
         await asyncio.gather(*(transfer(site) for _ in range(concurrency)))
-    assert site.get_transferred_bytes() == 13 * SIZE
-    # A download measures the other hubs with ranges that it needs anyway.
-    assert site.hubs[0].transferred_bytes >= (13 if transfer is FakeSite.upload_segment else 12) * SIZE
+    if transfer is FakeSite.upload_segment:  # Its probes of the other hubs are repeated bytes.
+        assert site.hubs[0].transferred_bytes == 13 * SIZE
+        assert site.get_transferred_bytes() < 1.005 * 13 * SIZE
+    else:  # A download measures the other hubs with ranges that it needs anyway.
+        assert site.get_transferred_bytes() == 13 * SIZE
+        assert site.hubs[0].transferred_bytes >= 12 * SIZE
 
 
 @pytest.mark.parametrize("transfer", TRANSFERS)
@@ -158,7 +164,8 @@ async def test_failed_sync_does_not_hedge_an_upload_that_progresses():
     await site.upload_segment()
     site.hubs[0].is_up = False
     await site.upload_segment()
-    assert site.get_transferred_bytes() == 2 * SIZE
+    assert site.hubs[0].transferred_bytes == 2 * SIZE
+    assert max(hub.transferred_bytes for hub in site.hubs[1:]) <= INITIAL_RANGE_BYTES  # One probe.
 
 
 @run_simulated
@@ -167,7 +174,8 @@ async def test_failed_syncs_with_all_hubs_do_not_hedge_the_first_upload():
     for hub in site.hubs:
         hub.is_up = False
     await site.upload_segment()
-    assert site.get_transferred_bytes() == SIZE
+    assert site.hubs[0].transferred_bytes == SIZE
+    assert max(hub.transferred_bytes for hub in site.hubs[1:]) <= 2 * INITIAL_RANGE_BYTES  # One race and one probe.
 
 
 @run_simulated
@@ -197,14 +205,14 @@ async def test_overtaken_hub_is_named_in_the_hedge():
     await site.upload_segment()
     site.hubs[0].fault = "slow"
     await site.upload_segment()
-    assert [upload.slow_hub for upload in site.hubs[1].uploads] == ["hub-0"]
+    assert {upload.slow_hubs for upload in site.hubs[1].uploads} == {"hub-0"}
 
 
 def test_second_copy_avoids_a_slow_hub():
     async def run_scenario(world):
         first_hub, slow_hub, other_hub = world.hubs
         for index in range(8):
-            upload = replace(world.create_upload(index), slow_hub=slow_hub.name)
+            upload = replace(world.create_upload(index), slow_hubs=slow_hub.name)
             await world.create_channel(first_hub, world.sites[0].name).put_segment(upload, world.read_chunks(upload))
             assert world.list_holders(upload.id) == [first_hub, other_hub]
 
@@ -240,7 +248,7 @@ async def test_pings_overlap_unless_a_slow_transfer_is_progressing(fault, expect
     poll = Mock(side_effect=UnreachableError("Timeout."))
     with contextlib.suppress(TimeoutError):
         await asyncio.wait_for(
-            CatalogFollower(None, None, None, None).follow_hub(silent_hub, poll, site.monitor.is_saturated), 10
+            CatalogFollower(None, None, None, None).follow_hub(silent_hub, poll, site.uploader.driver.is_saturated), 10
         )
     assert len(pings) in expected_counts
     await cancel_tasks([upload])
@@ -251,7 +259,7 @@ async def test_pings_overlap_unless_a_slow_transfer_is_progressing(fault, expect
 )
 @run_simulated
 async def test_slow_pull_waits_only_for_the_uploads_of_its_round(size, upload_start_time, expected):
-    node = Mock(throughput=ThroughputMonitor(), fetcher=AsyncMock())
+    node = Mock(downloader=Mock(meter=DownloadMeter()), fetcher=AsyncMock())
     node.cache.get_usable_bytes.return_value = 10**9
     prefetcher = Prefetcher(node, None, Mock(), None, SimpleNamespace(changed=Signal(), entries={}), None)
     prefetcher.request_downloads("agent", [Job(0, SimpleNamespace(id=SEGMENT.id, size=size, stored_size=size))])

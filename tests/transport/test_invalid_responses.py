@@ -64,9 +64,6 @@ def list_operations(kit):
     channel = HttpsChannel(create_client(kit.ca_certificate), kit.get_site_url(), lambda: kit.token)
     blocking = BlockingChannel(kit, kit.get_site_url())
 
-    async def generate_body():
-        yield b"x"
-
     async def download_segment(offset=0):
         async with channel.get_segment(UPLOAD.id, offset) as download:
             return download.size, [chunk async for chunk in download.chunks]
@@ -77,7 +74,7 @@ def list_operations(kit):
 
     return [
         lambda: channel.call(Ping()),
-        lambda: channel.put_segment(UPLOAD, generate_body()),
+        lambda: channel.put_range(UPLOAD, b"x", TIMEOUT_SECONDS),
         lambda: asyncio.to_thread(blocking.call, Ping()),
         lambda: asyncio.to_thread(blocking.put_segment, UPLOAD, [b"x"]),
         download_segment,
@@ -128,7 +125,7 @@ def test_retry_delay_is_bounded(seconds):
     assert 0 <= responses.decode_error("https://hub", 429, body).retry_after_seconds <= MAX_RETRY_AFTER_SECONDS
 
 
-@pytest.mark.parametrize(("kind", "max_open_count"), [("ping", 0), ("message", 1), ("upload", 0), ("download", 1)])
+@pytest.mark.parametrize(("kind", "max_open_count"), [("ping", 0), ("message", 0), ("upload", 0), ("download", 1)])
 @run_async
 async def test_connections_to_a_stalled_peer_do_not_accumulate(tmp_path, monkeypatch, kind, max_open_count):
     async def read_until_closed(reader, _writer):
@@ -139,11 +136,11 @@ async def test_connections_to_a_stalled_peer_do_not_accumulate(tmp_path, monkeyp
     readers = []
     async with run_mock_server(tmp_path, read_until_closed) as kit, asyncio.timeout(TIMEOUT_SECONDS):
         channel = HttpsChannel(create_client(kit.ca_certificate), kit.get_site_url(), lambda: kit.token)
-        _, upload_segment, _, _, download_segment, *_ = list_operations(kit)
+        _, _, _, _, download_segment, *_ = list_operations(kit)
         send_request = {
             "ping": lambda: channel.call(Ping(), 0.3),
             "message": lambda: channel.call(GetStatus(), 0.3),
-            "upload": upload_segment,
+            "upload": lambda: channel.put_range(UPLOAD, b"x", 0.3),
             "download": download_segment,
         }[kind]
         while len(readers) < 4:
@@ -153,9 +150,6 @@ async def test_connections_to_a_stalled_peer_do_not_accumulate(tmp_path, monkeyp
             await asyncio.sleep(0.05)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="TR1: pyreqwest cannot abort a request without a response"
-)
 @run_async
 async def test_first_request_to_a_stalled_peer_ends_at_its_timeout(tmp_path):
     async def read_until_closed(reader, _writer):
@@ -167,8 +161,9 @@ async def test_first_request_to_a_stalled_peer_ends_at_its_timeout(tmp_path):
         channel = HttpsChannel(create_client(kit.ca_certificate), kit.get_site_url(), lambda: kit.token)
         with pytest.raises(UnreachableError):
             await channel.call(GetStatus(), 1)
-        await asyncio.sleep(2)
-        assert [reader.at_eof() for reader in readers] == [True]
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while not all(reader.at_eof() for reader in readers):
+                await asyncio.sleep(0.05)
 
 
 @run_async

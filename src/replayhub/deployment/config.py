@@ -36,6 +36,7 @@ class SiteConfig(msgspec.Struct, kw_only=True):
     cache_size: Size | None = None
     outbox_size: Size | None = None
     download_rate_limit: Rate | None = None
+    upload_rate_limit: Rate | None = None
     prefetch_tasks: list[Name] | None = None
     proxy_url: str | None = None
     ca_bundle: str | None = None

@@ -109,6 +109,7 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
         cache_bytes=config.cache_size,
         outbox_bytes=config.outbox_size,
         download_bytes_per_second=config.download_rate_limit,
+        upload_bytes_per_second=config.upload_rate_limit,
         prefetch_tasks=config.prefetch_tasks,
         export_schemas=export_schemas,
         is_relay=config.relay_listen is not None,

@@ -35,6 +35,7 @@ from replayhub.hub.replicas.store import DISK_STALL_SECONDS, ReplicaStore
 from replayhub.hub.replication.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.replication.missing_replica_scan import Census
 from replayhub.hub.replication.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
+from replayhub.hub.replication.partial_uploads import PartialUploads
 from replayhub.hub.replication.rebalancing import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.replication.repair import Repairer
 from replayhub.hub.replication.replica_query import Surveyor
@@ -113,10 +114,15 @@ class Hub(Node):
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.name, self.catalog.settings, self.replicas)
         self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
+        self.partial_uploads = PartialUploads(
+            self._receive_file, self._check_partial_upload, self._get_disk_seconds, self.start_task
+        )
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
         self.evictor = Evictor(self.replicas, self.surveyor)
-        self.upload_completer = UploadCompleter(self.catalog, self.replicas, self.surveyor, self.author)
+        self.upload_completer = UploadCompleter(
+            self.catalog, self.replicas, self.surveyor, self.author, self.range_uploader
+        )
         self.repairer = Repairer(self, self.replicas, self.surveyor, topology, self.evictor, self.upload_completer)
         self.offloader = Offloader(self, self.replicas, self.surveyor, self.uploads)
         self.restorer = Rereplicator(self, self.replicas, self.surveyor, topology, self.moves)
@@ -190,6 +196,9 @@ class Hub(Node):
             PrepareCapPrune: Route(HUBS, self.retention.quorum.handle_prepare),
             AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
             replication.ReportCorruption: serve(HUBS + SITES, self.handle_corruption_report),
+            replication.AbortUpload: Route(
+                HUBS + SITES + OPERATORS, self.partial_uploads.handle_abort, needs_readiness=False
+            ),
             AnnounceRelay: serve(SITES, self.relays.handle_announce),
             ListRelays: serve(SITES, self.relays.handle_list),
             replication.RegisterSite: serve(SITES, self.reports.handle_register),
@@ -260,6 +269,7 @@ class Hub(Node):
             repeat_step("check of second copies", self.repairer.check_held_replicas),
             repeat_step("restoration of replicas", self.restorer.acquire_missing_replicas),
             repeat_forever(self.upload_completer.complete_next_batch),
+            repeat_forever(self.partial_uploads.expire_uploads),
             repeat_step("census", self.census.check_segments),
             *(repeat_forever(self.evictor.evict_next_batch) for _ in range(EVICTION_CONCURRENCY)),
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
@@ -355,16 +365,30 @@ class Hub(Node):
         return frozenset(link.name for link in self.links if link.name not in homes)
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
+        principal.require_role(*(HUBS if upload.is_replica else SITES + OPERATORS))
         if upload.is_replica:
-            principal.require_role("hub")
             await self.sync.check_peer_access(principal)
+        else:
+            self.check_serving()
+        receive_body = self.partial_uploads.receive_range if upload.upload_id else self._receive_file
+        return await receive_body(principal, upload, chunks)
+
+    def _check_partial_upload(self, principal: Principal, segment_id: str) -> None:
+        self.authenticator.authenticate_hash(principal.token_hash)
+        self.catalog.check_not_pruned(segment_id)
+
+    def _get_disk_seconds(self) -> float:
+        return max(
+            runner.get_backlog_seconds() for runner in (self.durable_files.incoming_runner, self.database.runner)
+        )
+
+    async def _receive_file(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
+        if upload.is_replica:
             async with self.second_copy_pool.admit(principal.name):
                 with self.scheduler.prioritize_upload():
                     return await self.uploads.store_second_copy(upload, chunks)
-        principal.require_role("site", "operator")
         if principal.role == "site":  # An operator imports a removed hub's segments, which keep their site.
             upload = msgspec.structs.replace(upload, site=principal.name)
-        self.check_serving()
         async with self.upload_pool.admit(principal.name), contextlib.AsyncExitStack() as stack:
             if principal.role == "site":  # An imported segment was saved already, so no later schema applies to it.
                 chunks = enforce_schema(self.catalog, upload.id, chunks)

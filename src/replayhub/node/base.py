@@ -26,9 +26,9 @@ from replayhub.node.fetcher import SegmentFetcher
 from replayhub.node.follower import CatalogFollower
 from replayhub.node.links import HubLink, HubLinks
 from replayhub.node.listing import list_page
-from replayhub.node.progress import ThroughputMonitor
 from replayhub.node.prune_cleanup import PruneCleanup
 from replayhub.node.range_downloader import RangeDownloader
+from replayhub.node.range_uploader import RangeUploader
 from replayhub.node.rollback_check import RollbackCheck
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.cache import FREE_SPACE_CHECK_INTERVAL_SECONDS, SegmentCache
@@ -81,10 +81,8 @@ class Node(abc.ABC):
         self.cache.shares_disk = environment.cache_volume.device_id == environment.durable_volume.device_id
         # Each holds a zstd window of up to 128 MiB for as long as its client reads.
         self.decoding_pool = AdmissionPool("decoded downloads", environment.random, slot_count=8, client_slot_count=4)
-        self.throughput = ThroughputMonitor()
-        self.downloader = RangeDownloader(
-            self.name, self.throughput, self.list_sources, self.list_standby_names, self.start_task
-        )
+        self.range_uploader = RangeUploader(self.name, environment.create_nonce, self.start_task)
+        self.downloader = RangeDownloader(self.name, self.list_sources, self.list_standby_names, self.start_task)
         self.fetcher = SegmentFetcher(self.catalog, self.cache, self.downloader, self.start_task)
         self._prune_cleanup = PruneCleanup(self.catalog, self.cache, self.durable_files)
         self._task_group: asyncio.TaskGroup | None = None
@@ -169,11 +167,7 @@ class Node(abc.ABC):
         if self.disk.is_recovering:
             self.check_ready()
 
-    async def handle_ping(self, _principal: Principal, request: Ping) -> Empty:
-        runners = self.durable_files.incoming_runner, self.database.runner
-        seconds = max(runner.get_backlog_seconds() for runner in runners)
-        if 0 < request.disk_timeout_seconds < seconds:
-            raise UnavailableError(f"A write has waited {seconds:.1f} s for the disk of {self.name}.")
+    async def handle_ping(self, _principal: Principal, _request: Ping) -> Empty:
         return Empty()
 
     async def handle_corruption_report(self, _principal: Principal, request: ReportCorruption) -> Empty:

@@ -5,9 +5,8 @@ import contextlib
 import logging
 import math
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
-from typing import Any
 
 from replayhub.concurrency import KeyedLock, RateLimiter, Signal, cancel_tasks, get_time
 from replayhub.errors import (
@@ -22,9 +21,8 @@ from replayhub.node.batch_downloader import BatchDownloader, BatchStore
 from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.meters import DownloadMeter
-from replayhub.node.progress import CHECK_INTERVAL_SECONDS, ProgressDeadline, ThroughputMonitor
 from replayhub.node.relay_links import RelayLink
-from replayhub.node.transfer_driver import TransferDriver, classify_error
+from replayhub.node.transfer_driver import TaskStarter, TransferDriver, classify_error
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
@@ -35,8 +33,7 @@ from replayhub.transport.service import Download
 
 logger = logging.getLogger(__name__)
 
-TaskStarter = Callable[[Coroutine[Any, Any, Any]], "asyncio.Task[Any]"]
-
+CHECK_INTERVAL_SECONDS = 0.05
 WHOLE_FILE_SECONDS = 600.0  # After a proxy has ignored `Range`, downloads request whole files for this long.
 WHOLE_FILE_PASS_COUNT = 2
 
@@ -79,7 +76,6 @@ class SegmentDownload:
     partial_blocks: dict[int, _RangeBuffer] = field(default_factory=dict)  # By start, from interrupted ranges.
     accepted_bytes: int = 0
     size: int = 0
-    sample: ProgressDeadline | None = None  # Measures the link for uploads and pings.
 
     @property
     def is_suspended(self) -> bool:
@@ -97,7 +93,6 @@ class RangeDownloader:
     def __init__(
         self,
         node_name: str,
-        throughput: ThroughputMonitor,
         list_sources: Callable[[str], list[HubLink]],
         list_standby_names: Callable[[str], frozenset[str]],
         start_task: TaskStarter,
@@ -105,12 +100,12 @@ class RangeDownloader:
         self._driver = TransferDriver(node_name, self._execute_instruction)
         self._batches = BatchDownloader(self._driver, start_task, self.record_downloaded_bytes)
         self.planner = self._driver.planner
+        self.is_saturated = self._driver.is_saturated
         self.rate_limiter: RateLimiter | None = None
         self.downloaded_bytes = 0
         self.relayed_bytes = 0  # The part of `downloaded_bytes` that came from relays, in complete ranges.
         self.list_relays: Callable[[str], list[RelayLink]] = lambda _segment_id: []
         self.meter = DownloadMeter()
-        self._throughput = throughput
         self._list_sources = list_sources
         self._list_standby_names = list_standby_names
         self._start_task = start_task
@@ -183,8 +178,6 @@ class RangeDownloader:
                 download.incoming, download.accepted_bytes, tasks = None, 0, list(download.range_tasks.values())
                 self._driver.submit_events(events.CancelTransfer(download))
                 await cancel_tasks(tasks)
-        if download.sample:
-            self._throughput.record_sample(download.sample)
 
     async def _execute_steps(self, download: SegmentDownload, resources: contextlib.AsyncExitStack) -> None:
         files: dict[Version, IncomingSegment] = {}
@@ -213,7 +206,6 @@ class RangeDownloader:
         while True:
             transfer = self.planner.transfers.get(download)
             if transfer and transfer.is_paused != download.is_suspended:
-                download.sample = None
                 self._driver.submit_events(events.SetPaused(download, not transfer.is_paused))
             if download.steps:
                 return download.steps.popleft()
@@ -320,7 +312,7 @@ class RangeDownloader:
                 if response.size != download.size or response.is_range_ignored:
                     return Failure.PERMANENT
                 buffer.wait_seconds = min(REFUSAL_SECONDS, response.wait_seconds)
-                await self._fill_buffer(download, next(iter(download.links.values())), response, part, buffer)
+                await self._fill_buffer(download, response, part, buffer)
         except ReplayHubError as error:
             logger.debug("Relay %s sent no range of segment %s: %.500s", request.peer, download.id, error)
             return classify_error(error)
@@ -367,7 +359,7 @@ class RangeDownloader:
                     raise UnreachableError(f"Hub {link.name} cannot resume a block of another stored file.")
                 buffer.version, buffer.is_interrupted = version, True
                 buffer.wait_seconds = response.wait_seconds
-                await self._fill_buffer(download, link, response, part, buffer)
+                await self._fill_buffer(download, response, part, buffer)
                 buffer.is_interrupted = False
         except RangeNotSatisfiableError:  # This hub's file is shorter. Its first byte comes with the version.
             async with link.channel.get_segment(download.id, 0, 1) as response:
@@ -377,10 +369,10 @@ class RangeDownloader:
         return _get_version(response)
 
     async def _fill_buffer(
-        self, download: SegmentDownload, link: HubLink, response: Download, part: events.Range, buffer: _RangeBuffer
+        self, download: SegmentDownload, response: Download, part: events.Range, buffer: _RangeBuffer
     ) -> None:
         self.planner.record_progress(part.id, version := _get_version(response), buffer.byte_count)
-        async with contextlib.aclosing(self._meter_chunks(download, link, response, buffer)) as chunks:
+        async with contextlib.aclosing(self._meter_chunks(download, response, buffer)) as chunks:
             async for chunk in chunks:
                 buffer.chunks.append(chunk)
                 if part.start + buffer.byte_count > min(part.stop, response.size):
@@ -394,7 +386,7 @@ class RangeDownloader:
             async with (
                 link.channel.get_segment(download.id, priority=download.priority) as response,
                 download.destination.create_incoming(response.size) as incoming,
-                contextlib.aclosing(self._meter_chunks(download, link, response, buffer)) as chunks,
+                contextlib.aclosing(self._meter_chunks(download, response, buffer)) as chunks,
             ):
                 download.incoming, download.size = incoming, response.size
                 download.changed.notify()
@@ -408,17 +400,13 @@ class RangeDownloader:
             del download.buffers[-1]
 
     async def _meter_chunks(
-        self, download: SegmentDownload, link: HubLink, response: Download, buffer: _RangeBuffer
+        self, download: SegmentDownload, response: Download, buffer: _RangeBuffer
     ) -> AsyncGenerator[Chunk, None]:
-        if not download.transferred_bytes:
-            download.sample = download.sample or ProgressDeadline(self._throughput, link, download.size)
         async with self.meter.measure_transfer():
             async for chunk in response.chunks:
                 download.transferred_bytes += len(chunk)
                 buffer.byte_count += len(chunk)
                 self.meter.record_bytes(len(chunk))
-                if download.sample:
-                    download.sample.record_progress(len(chunk))
                 yield chunk
                 await self.record_downloaded_bytes(len(chunk))
 

@@ -74,6 +74,7 @@ class SiteOptions:
     cache_bytes: int = 50 * 10**9
     outbox_bytes: int = 50 * 10**9
     download_bytes_per_second: float | None = None
+    upload_bytes_per_second: float | None = None
     prefetch_tasks: Sequence[str] | None = None
     export_schemas: TaskColumns | None = None  # If set, no publication leaves the site that they do not allow.
     is_relay: bool = False  # The hospital agrees to relay. The operator must also grant a `relay_address`.
@@ -138,6 +139,8 @@ class Site(Node):
         self._segment_reads = SegmentReads(self, self.read_pool, self.fetch_pool)
         if options.download_bytes_per_second:
             self.downloader.set_rate_limit(options.download_bytes_per_second)
+        if options.upload_bytes_per_second:
+            self.range_uploader.set_rate_limit(options.upload_bytes_per_second)
         self.relay_discovery = RelayDiscovery(
             self.name, environment, self.catalog, self.links, self.mirror, self.downloader.set_relay_health
         )
@@ -287,6 +290,8 @@ class Site(Node):
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
+        if upload.upload_id:
+            raise InvalidRequestError("A site takes only whole segments. Omit upload_id.")
         if upload.agent == REPAIR_AGENT:
             raise InvalidRequestError(f"The agent name {REPAIR_AGENT!r} is reserved for repair uploads.")
         await self.rollback_check.wait_for_first_attempt()

@@ -6,7 +6,7 @@ from collections.abc import AsyncGenerator, AsyncIterator
 
 import zstandard
 
-from replayhub.concurrency import BlockingRunner
+from replayhub.concurrency import BlockingRunner, gather_all
 from replayhub.errors import InvalidSegmentError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
@@ -73,7 +73,9 @@ async def verify_decompressed(
     """Raise InvalidSegmentError unless a compressed file decodes to `segment_id`, with its preamble's `header`."""
     verifier = SegmentVerifier(segment_id, header.size)
     async with contextlib.aclosing(decompress_chunks(chunks, header.size, run_blocking)) as decoded_chunks:
-        async for chunk in decoded_chunks:
-            await run_blocking(functools.partial(verifier.update, chunk))
+        chunk = await anext(decoded_chunks, None)
+        while chunk is not None:  # One thread hashes a chunk while another decodes the next.
+            hashing = run_blocking(functools.partial(verifier.update, chunk))
+            _, chunk = await gather_all(hashing, anext(decoded_chunks, None))
     if verifier.finish() != header:  # The schemas have checked only the preamble's copy.
         raise InvalidSegmentError(f"The header in the preamble of {segment_id} differs from that of the segment.")

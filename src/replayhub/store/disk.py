@@ -98,7 +98,8 @@ class UncachedFile(DiskFile):
     @translate_os_errors()
     def read(self, offset: int, length: int) -> Chunk:
         block, skipped_bytes = allocate_block(), offset % mmap.PAGESIZE
-        read_bytes = os.preadv(self._file.fileno(), [block], offset - skipped_bytes)
+        page_count = -(-(skipped_bytes + length) // mmap.PAGESIZE)
+        read_bytes = os.preadv(self._file.fileno(), [block[: page_count * mmap.PAGESIZE]], offset - skipped_bytes)
         return slice_block(block[:read_bytes], skipped_bytes, length)
 
     def read_cached(self, offset: int, length: int) -> None:

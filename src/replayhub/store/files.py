@@ -19,7 +19,7 @@ from replayhub.segment.header import SegmentHeader
 from replayhub.segment.stored_file import MAX_PREAMBLE_BYTES, decode_stored_header
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BLOCK_BYTES, SHARED_BLOCK_COUNT
-from replayhub.store.chunks import ChunkReader, create_chunk_reader, read_chunk
+from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader, read_chunk
 from replayhub.store.decompression import verify_decompressed
 from replayhub.store.deferred_file import MAX_DEFERRED_FILE_BYTES, DeferredFile
 from replayhub.store.incoming import IncomingSegment
@@ -28,6 +28,7 @@ from replayhub.store.volume import DiskError, FileStatus, ReadableFile, Temporar
 
 MAX_TRANSFER_BLOCK_COUNT = 8
 MAX_DECOMPRESSION_COUNT = 4  # Each holds a window of up to 128 MiB, and waits for no peer.
+MAX_EARLY_DECOMPRESSION_COUNT = 2  # In addition. These follow an upload, so a slow sender can occupy them.
 CREATION_FAILURE_LIFETIME_SECONDS = 60.0  # An idle node makes no further attempt that would clear the failure.
 CATALOG_RESERVE_BYTES = 64 * 1024 * 1024
 """Segments never take the last free bytes of a disk, so that the catalog can still sync and prune."""
@@ -41,6 +42,7 @@ class SegmentFiles:
     ) -> None:
         self.volume = volume
         self.decompression_slots = asyncio.Semaphore(MAX_DECOMPRESSION_COUNT)
+        self._early_decompression_slots = asyncio.Semaphore(MAX_EARLY_DECOMPRESSION_COUNT)
         self._verifier_type = verifier_type
         self.run_blocking = TimedRunner(run_blocking)
         self.incoming_bytes = 0
@@ -174,6 +176,21 @@ class SegmentFiles:
         if stored_size != header.size:
             async with self.decompression_slots, contextlib.aclosing(read_chunks(0, stored_size)) as chunks:
                 await verify_decompressed(segment_id, header, chunks, self.run_blocking)
+
+    async def verify_while_arriving(self, incoming: IncomingSegment) -> None:
+        """Like `verify_decompressed`, but start with the first bytes, unless other uploads are doing so."""
+        if (header := await incoming.wait_for_header()).size == incoming.size:
+            return
+        with incoming.open_follower(UPLOAD_CHUNK_BYTES) as read_chunks:
+            if self._early_decompression_slots.locked():
+                await incoming.wait_until_readable(incoming.size - 1)
+                await self.verify_decompressed(incoming.id, header, read_chunks, incoming.size)
+            else:
+                async with (
+                    self._early_decompression_slots,
+                    contextlib.aclosing(read_chunks(0, incoming.size)) as chunks,
+                ):
+                    await verify_decompressed(incoming.id, header, chunks, self.run_blocking)
 
     async def verify_file(
         self, segment_id: str, *, from_disk: bool = False, should_decompress: bool = False

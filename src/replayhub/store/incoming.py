@@ -194,8 +194,8 @@ class IncomingSegment:
             await defer_cancellation(asyncio.ensure_future(self._run_blocking(lambda: self._hash_file(0, self.size))))
         self._release_bytes(self.size)
 
-    async def wait_until_readable(self, offset: int, verifier: SegmentVerifier | None = None) -> None:
-        """Wait for the byte at `offset`. None is readable before the header has been validated.
+    async def wait_until_readable(self, offset: int, verifier: SegmentVerifier | None = None) -> int:
+        """Wait for the byte at `offset`, and return how many are readable. None is before the header is validated.
 
         The wait also fails if `verifier`, which checked the bytes that the caller has read, was discarded.
         """
@@ -206,6 +206,13 @@ class IncomingSegment:
         await self._progress.wait_until(lambda: offset < self._readable_bytes or self._is_closed or is_discarded())
         if offset >= self._readable_bytes or is_discarded():
             raise UnavailableError(f"The transfer of segment {self.id} was aborted at byte {self._readable_bytes}.")
+        return self._readable_bytes
+
+    async def wait_for_header(self) -> SegmentHeader:
+        """Return the header as soon as it has arrived. Unlike `get_header`, it is not verified by a hash."""
+        await self.wait_until_readable(0)
+        assert self._verifier.header is not None
+        return self._verifier.header
 
     @contextlib.contextmanager
     def open_follower(self, chunk_bytes: int = READ_CHUNK_BYTES) -> Iterator[ChunkReader]:

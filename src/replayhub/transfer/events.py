@@ -58,6 +58,15 @@ class AddTransfer:
     relays: tuple[Peer, ...] = ()  # May include this node, which then fetches its own ranges first.
     standby_names: frozenset[str] = frozenset()  # Hubs that get ranges only while no other one is healthy.
     is_growing: bool = False  # An upload of a file that is still arriving sends only what RangeReadable has reported.
+    decoding_seconds: float = 0.0  # What an upload's commit may take longer than usual, since hubs decode the file.
+
+
+@dataclass(frozen=True, slots=True)
+class AddHub:
+    """Offers an upload a further hub, or one that has failed. That hub is assumed to have none of the file."""
+
+    key: Hashable
+    hub: Peer
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,7 +103,17 @@ class RangeCompleted:
 
     range_id: int
     version: Version | None = None  # Required for a download.
-    wait_seconds: float = 0.0  # The time for which the peer waited for these bytes itself.
+    wait_seconds: float = 0.0  # The time for which the peer waited for these bytes itself, or committed them.
+    is_committed: bool = False  # This range completed an upload, and its answer makes a commit unnecessary.
+    disk_seconds: float = 0.0  # How long a write has been waiting for the disk of an upload's receiver.
+
+
+@dataclass(frozen=True, slots=True)
+class CommitPending:
+    """The receiver of a commit has answered that it is still working on it."""
+
+    range_id: int
+    disk_seconds: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -112,7 +131,16 @@ class FileVerified:
 
 
 Event = (
-    AddTransfer | RangeReadable | SetPriority | SetPaused | CancelTransfer | RangeCompleted | RangeFailed | FileVerified
+    AddTransfer
+    | AddHub
+    | RangeReadable
+    | SetPriority
+    | SetPaused
+    | CancelTransfer
+    | RangeCompleted
+    | CommitPending
+    | RangeFailed
+    | FileVerified
 )
 
 

@@ -95,6 +95,11 @@ class Link:
     send_time: float = -math.inf  # The earliest time at which `rate_limit` allows a request.
     routes: dict[str, Route] = field(default_factory=dict)
 
+    def get_route(self, peer: str, round_trip_seconds: float) -> Route:
+        route = self.routes.setdefault(peer, Route(peer))
+        route.round_trip_seconds = round_trip_seconds
+        return route
+
     def has_room(self, now: float) -> bool:
         return self.outstanding_bytes < self.window_bytes and now >= self.send_time
 
@@ -113,6 +118,11 @@ class Link:
 
     def get_commit_timeout_seconds(self) -> float:
         return max(self.get_timeout_seconds(), TIMEOUT_FACTOR * self.commit_seconds)
+
+    def estimate_drain_seconds(self) -> float:
+        """Return how long the outstanding bytes take at the highest rate measured so far, or else at a low one."""
+        window_bytes = max((route.window_bytes for route in self.routes.values() if route.is_measured), default=0)
+        return self.outstanding_bytes / max(BLOCK_BYTES, window_bytes) * TARGET_DELAY_SECONDS
 
     def record_commit(self, seconds: float) -> None:
         self.commit_seconds = max(seconds, (self.commit_seconds + seconds) / 2)

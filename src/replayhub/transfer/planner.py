@@ -12,9 +12,11 @@ from collections.abc import Hashable, Iterable
 
 from replayhub.transfer.blocks import create_mask, get_offsets, select_first_run, split_runs
 from replayhub.transfer.events import (
+    AddHub,
     AddTransfer,
     CancelRange,
     CancelTransfer,
+    CommitPending,
     Direction,
     EndTransfer,
     Event,
@@ -46,7 +48,6 @@ from replayhub.transfer.state import SWITCH_FACTOR, Attempt, Request, Transfer
 
 MAX_BATCH_LENGTH = 256  # Bounds the work that one request asks of a hub.
 MAX_BUSY_SECONDS = 10.0  # Until then a refusal is no failure: a transfer that ends loses its bytes and its turn.
-MAX_COMMIT_COUNT = 3  # If this many hubs are slow to commit, the cause is between the hubs.
 CORRUPTION_PENALTY_SECONDS = 600.0  # A lying relay then spoils at most one download in this time.
 MIN_DELAY_SECONDS = 0.001  # The round trip that is subtracted from a duration is only an estimate.
 
@@ -105,12 +106,24 @@ class Planner:
                 else:
                     self._accept_received_blocks(attempt)
                     self._fail_range(attempt, event.failure)
+        elif isinstance(event, CommitPending):
+            if attempt := self.attempts.get(event.range_id):
+                link = self.links[Direction.UPLOAD]
+                if attempt.transfer.extend_commit(attempt, link, self._now, event.disk_seconds):
+                    self._set_suspicion(attempt.route, Direction.UPLOAD, False)
+                    self._changed[attempt.transfer] = None
         elif isinstance(event, AddTransfer):
             self._add_transfer(event)
         elif transfer := self.transfers.get(event.key):
             match event:
                 case RangeReadable():
                     transfer.readable |= create_mask(event.stop) ^ create_mask(event.start)
+                    self._changed[transfer] = None
+                case AddHub():
+                    route = self.links[transfer.direction].get_route(event.hub.name, event.hub.round_trip_seconds)
+                    for attempt in [attempt for attempt in transfer.attempts.values() if attempt.route is route]:
+                        self._cancel_attempt(attempt)
+                    transfer.add_receiver(route)
                     self._changed[transfer] = None
                 case SetPriority():
                     self._dequeue_transfer(transfer)
@@ -132,10 +145,12 @@ class Planner:
             raise ValueError(f"Transfer {event.key!r} needs an unused key and a positive size; got size {event.size}.")
         routes = self.links[event.direction].routes
         for peer in (*event.hubs, *event.relays):
-            routes.setdefault(peer.name, Route(peer.name)).round_trip_seconds = peer.round_trip_seconds
+            self.links[event.direction].get_route(peer.name, peer.round_trip_seconds)
         transfer = self.transfers[event.key] = Transfer(event, self._now, next(self._ids), routes, self._node_name)
         bisect.insort(self.queues[event.direction], transfer, key=_get_order)
         self._changed[transfer] = None
+        if transfer.is_upload and transfer.is_small:
+            transfer.retry_suspect(self._now)
         if transfer.own_blocks:
             self._relay_fills[transfer] = None
 
@@ -184,15 +199,19 @@ class Planner:
 
     def _complete_range(self, attempt: Attempt, event: RangeCompleted) -> None:
         transfer, route = attempt.transfer, attempt.route
-        if not attempt.is_overdue and self._now >= route.penalty_end_time:
+        if event.disk_seconds > transfer.get_disk_timeout_seconds(self.links[transfer.direction], route):
+            self._set_suspicion(route, transfer.direction, True)
+        elif not attempt.is_overdue and self._now >= route.penalty_end_time:
             self._set_suspicion(route, transfer.direction, False)
+            route.clear_suspicion()  # Also ends the back-off of a hub that a small upload has tried again.
         if attempt.byte_count:
             seconds = self._now - attempt.start_time - route.round_trip_seconds - event.wait_seconds
             delay_seconds = max(MIN_DELAY_SECONDS, seconds)
             route.record_sample(self._now, attempt.route_bytes, delay_seconds)
             self.links[transfer.direction].record_sample(attempt.byte_count, attempt.link_bytes, delay_seconds)
-        else:
-            self.links[transfer.direction].record_commit(self._now - attempt.start_time)
+        if is_committed := attempt.is_commit or event.is_committed:
+            seconds = event.wait_seconds if attempt.byte_count else self._now - attempt.start_time
+            self.links[transfer.direction].record_commit(max(0.0, seconds - transfer.decoding_seconds))
         rival = attempt.rival
         while rival:
             if rival.id in self.attempts:
@@ -200,7 +219,7 @@ class Planner:
             rival = rival.rival
         version = transfer.versions[route] if transfer.is_upload else event.version
         assert version is not None
-        if attempt.is_commit:
+        if is_committed:
             self._end_transfer(transfer, version)
             return
         # A range that was requested for a shorter version ends inside a block of this one.
@@ -467,11 +486,10 @@ class Planner:
         request.byte_count += stop - start
         route.outstanding_bytes += stop - start
         link.record_request(now, stop - start)
-        timeout_seconds = route.round_trip_seconds + link.get_timeout_seconds()
-        if not blocks:  # Each further commit doubles the timeout.
-            commit_count = sum(attempt.is_commit for attempt in transfer.attempts.values())
-            timeout_seconds = route.round_trip_seconds + link.get_commit_timeout_seconds()
-            timeout_seconds *= 2**commit_count if commit_count + 1 < MAX_COMMIT_COUNT else math.inf
+        is_commit = transfer.is_upload and stop - start in (0, size)
+        timeout_seconds = (
+            transfer.get_file_timeout_seconds(link) if is_commit and blocks else link.get_timeout_seconds()
+        )
         attempt = Attempt(
             id=next(self._ids),
             transfer=transfer,
@@ -481,9 +499,9 @@ class Planner:
             stop=stop,
             byte_count=stop - start,
             start_time=now,
-            deadline=now + timeout_seconds,
+            deadline=now + route.round_trip_seconds + timeout_seconds,
             is_probe=is_probe,
-            is_commit=transfer.is_upload and stop - start in (0, size),
+            is_commit=is_commit,
             rival=rival,
             route_bytes=route.outstanding_bytes,
             link_bytes=link.outstanding_bytes,

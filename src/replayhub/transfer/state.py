@@ -8,13 +8,24 @@ from blake3 import blake3
 
 from replayhub.transfer.blocks import BLOCKS_PER_RANGE, create_mask, get_first_index
 from replayhub.transfer.events import AddTransfer, Direction, Version
-from replayhub.transfer.flow_control import BLOCK_BYTES, MIN_TIMEOUT_SECONDS, RANGE_BYTES, TARGET_DELAY_SECONDS, Route
+from replayhub.transfer.flow_control import (
+    BLOCK_BYTES,
+    MIN_TIMEOUT_SECONDS,
+    RANGE_BYTES,
+    TARGET_DELAY_SECONDS,
+    TIMEOUT_FACTOR,
+    Link,
+    Route,
+)
 from replayhub.transfer.rendezvous import Rendezvous
 
 SMALL_FILE_BYTES = 512 * 1024  # Up to this size, a file is one range, which may be batched and uses no relay.
 DIVERSION_SECONDS = 0.5  # A younger transfer waits for its preferred peers, which keeps traffic within the region.
 MAX_FAILURE_COUNT = 3  # Successive failures of a hub while the transfer makes no progress.
+MIN_COMMIT_SECONDS = 2.5  # For a hub that answers, and whose disk keeps up.
+MAX_COMMIT_COUNT = 3  # If this many hubs are slow to commit, the cause is between the hubs.
 SWITCH_FACTOR = 2  # Another version must promise to finish this many times sooner, because estimates are noisy.
+UPLOAD_SWITCH_FACTOR = 4  # An upload's estimate of another hub rests on one probe, which a burst can triple.
 
 
 @dataclass(eq=False, slots=True)
@@ -74,6 +85,7 @@ class Transfer:
         self.is_upload = event.direction is Direction.UPLOAD
         self.hubs = [routes[hub.name] for hub in event.hubs]
         self.standby_hubs = {hub for hub in self.hubs if hub.peer in event.standby_names}
+        self.decoding_seconds = event.decoding_seconds
         self.is_paused = False
         self.attempts: dict[int, Attempt] = {}
         self.assemblies: dict[Version, Assembly] = {}
@@ -119,6 +131,49 @@ class Transfer:
                 self.leader = self.assemblies[version]
         return self.assemblies[version]
 
+    def add_receiver(self, hub: Route) -> None:
+        if hub not in self.hubs:
+            self.hubs.append(hub)
+        self.excluded.discard(hub)
+        self.failure_counts.pop(hub, None)
+        assembly = self.record_version(hub, Version(hub.peer, self.leader.version.size))
+        assembly.missing, assembly.sent_blocks = create_mask(assembly.version.size), {}
+
+    def retry_suspect(self, now: float) -> None:
+        """A small upload has no range to spare for a probe, so it is itself the probe of a preferred hub."""
+        for hub in self.hubs:
+            if hub.is_suspect and now >= hub.probe_time and not hub.request_count:
+                hub.record_probe(now)
+                hub.is_suspect = False
+            if not hub.is_suspect:
+                return
+
+    def get_file_timeout_seconds(self, link: Link) -> float:
+        """For an upload in one request, whose size was not chosen for this link. Each hedge doubles it."""
+        seconds = max(link.get_commit_timeout_seconds(), TIMEOUT_FACTOR * link.estimate_drain_seconds())
+        return (seconds + self.decoding_seconds) * 2.0 ** len(self.attempts)
+
+    def get_disk_timeout_seconds(self, link: Link, hub: Route) -> float:
+        """Each other suspect doubles it, because the disks may all be slow."""
+        return link.get_commit_timeout_seconds() * 2.0 ** sum(
+            other.is_suspect for other in self.hubs if other is not hub
+        )
+
+    def extend_commit(self, attempt: Attempt, link: Link, now: float, disk_seconds: float) -> bool:
+        """Move the deadline of a commit whose hub has answered, and return whether it was overdue and is no longer.
+
+        A hub replaces a faulty second hub itself, and a hedge would repeat the whole file, so the wait is long.
+        """
+        commits = [other for other in self.attempts.values() if other.is_commit and other.id < attempt.id]
+        seconds = max(MIN_COMMIT_SECONDS, link.get_commit_timeout_seconds()) + self.decoding_seconds
+        end_time = attempt.start_time + seconds * 2 ** len(commits) if len(commits) + 1 < MAX_COMMIT_COUNT else math.inf
+        if now >= end_time or disk_seconds > self.get_disk_timeout_seconds(link, attempt.route):
+            attempt.deadline = now
+            return False
+        attempt.deadline = now + attempt.route.round_trip_seconds + link.get_timeout_seconds()
+        was_overdue, attempt.is_overdue = attempt.is_overdue, False
+        return was_overdue
+
     def is_eligible(self, route: Route) -> bool:
         return route not in self.excluded and self.failure_counts.get(route, 0) < MAX_FAILURE_COUNT
 
@@ -135,12 +190,17 @@ class Transfer:
         if len(self.assemblies) > 1:
             self.leader = min(self.assemblies.values(), key=self._estimate_cost)
         hubs = [hub for hub in self.hubs if self.can_serve(hub, self.leader)]
-        healthy_hubs = [hub for hub in hubs if not hub.is_suspect]
+        healthy_hubs = self._select_healthy(hubs)
         self.usable_hubs = [hub for hub in healthy_hubs if hub not in self.standby_hubs] or healthy_hubs or hubs
         self.unassigned = 0 if self.verifying or self.is_paused else self.leader.missing & self.readable
         for attempt in self.attempts.values():
             if not attempt.is_probe and self.versions.get(attempt.route, self.leader.version) == self.leader.version:
                 self.unassigned &= ~attempt.blocks
+
+    def _select_healthy(self, hubs: list[Route]) -> list[Route]:
+        """An overdue commit counts although the ranges of other uploads have cleared the suspicion of its hub."""
+        overdue = [attempt.route for attempt in self.attempts.values() if attempt.is_overdue and not attempt.blocks]
+        return [hub for hub in hubs if not hub.is_suspect and hub not in overdue]
 
     def _restart_from_one_hub(self, assembly: Assembly) -> None:
         """No hub is left to replace the suspects' blocks. With a single sender, the next mismatch is conclusive."""
@@ -152,7 +212,7 @@ class Transfer:
     def _estimate_cost(self, assembly: Assembly) -> tuple[int, float, int]:
         """Compare versions by their hubs' health, then by the remaining time, then by the order of preference."""
         hubs = [hub for hub in self.hubs if self.can_serve(hub, assembly)]
-        healthy_hubs = [hub for hub in hubs if not hub.is_suspect]
+        healthy_hubs = self._select_healthy(hubs)
         if not hubs:
             return 2, 0.0, 0
         is_leader = assembly is self.leader
@@ -160,8 +220,11 @@ class Transfer:
         seconds = math.inf
         if windows:
             seconds = assembly.missing.bit_count() * BLOCK_BYTES / max(windows) * TARGET_DELAY_SECONDS
+        if is_leader and self.is_upload and not hubs[0].is_saturated:  # Its window is only a lower bound.
+            seconds = 0.0
         if not is_leader:
-            seconds = max(SWITCH_FACTOR * seconds, MIN_TIMEOUT_SECONDS)
+            factor = UPLOAD_SWITCH_FACTOR if self.is_upload else SWITCH_FACTOR
+            seconds = max(factor * seconds, MIN_TIMEOUT_SECONDS)
         return int(not healthy_hubs), seconds, self.hubs.index(hubs[0])
 
     def select_rival(self, attempt: Attempt, now: float) -> Route | None:

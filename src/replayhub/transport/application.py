@@ -178,12 +178,13 @@ class Application:
             size = parse_body_length(exchange.scope.headers.get)
         except ValueError as error:
             raise InvalidRequestError(f"Invalid upload: {error}.") from error
-        fields = dict(urllib.parse.parse_qsl(exchange.scope.query_string)) | {
-            "id": segment_id,
-            "size": size,
-            "is_replica": exchange.path.startswith(REPLICAS_PATH),
-        }
+        fields: dict[str, object] = dict(urllib.parse.parse_qsl(exchange.scope.query_string))
+        fields |= {"id": segment_id, "is_replica": exchange.path.startswith(REPLICAS_PATH)}
         try:
+            if "upload_id" in fields:
+                fields["stop"] = msgspec.convert(fields.get("start", 0), int, strict=False) + size
+            else:
+                fields |= {"size": size, "start": 0, "stop": 0}
             upload = msgspec.convert(fields, Upload, strict=False)
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"Invalid query parameter: {error}.") from error

@@ -6,7 +6,7 @@ import os
 import ssl
 from collections.abc import AsyncIterator, Callable, Iterator
 from datetime import timedelta
-from typing import Self, cast
+from typing import cast
 
 import msgspec
 from pyreqwest.client import Client, ClientBuilder
@@ -15,7 +15,7 @@ from pyreqwest.proxy import ProxyBuilder
 from pyreqwest.request import RequestBuilder
 from pyreqwest.response import Response
 
-from replayhub.concurrency import cancel_tasks, get_time
+from replayhub.concurrency import get_time
 from replayhub.errors import UnreachableError
 from replayhub.store.volume import Chunk
 from replayhub.transfer.events import Priority
@@ -23,10 +23,10 @@ from replayhub.transport.body_length import create_length_headers, parse_body_le
 from replayhub.transport.link_meter import LinkMeter
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
+    REPLICAS_PATH,
     SEGMENTS_PATH,
     STORED_FORM_QUERY,
     WAIT_HEADER,
-    Empty,
     R,
     Request,
     Upload,
@@ -52,9 +52,7 @@ from replayhub.transport.service import (
 
 CONNECT_TIMEOUT = timedelta(seconds=10)
 IDLE_CONNECTION_TIMEOUT = timedelta(seconds=180)  # Below the server's, and below that of common firewalls.
-MAX_BUFFERED_BYTES = 20 * 1024 * 1024  # The send buffer of deploy/sysctl/, and the chunks that pyreqwest reads ahead.
-MIN_UPLOAD_BYTES_PER_SECOND = 50e3  # Assumed for a first upload, and for the retry after a timeout.
-MAX_SLOWDOWN_FACTOR = 4  # As many uploads of a site may share the link.
+MAX_SLOWDOWN_FACTOR = 4  # As many downloads of a site may share the link.
 DOWNLOAD_CHUNK_BYTES = 512 * 1024
 MIN_DOWNLOAD_CHUNK_BYTES = 16 * 1024  # One TLS record. pyreqwest shows no progress within a chunk.
 MESSAGE_CHUNK_BYTES = 64 * 1024
@@ -64,7 +62,6 @@ RESPONSE_DELAY_LIFETIME_SECONDS = 3600.0
 # The time that a request's total timeout leaves for its bodies. See `HttpsChannel._open_response`.
 MAX_MESSAGE_SECONDS = 600.0
 MAX_DOWNLOAD_SECONDS = 6 * 3600.0
-MIN_AVERAGE_UPLOAD_BYTES_PER_SECOND = 2e3
 
 _PROXY_REFUSAL = "the proxy refused the tunnel. Check the credentials in proxy_url, and that the hub's port is allowed"
 _UNKNOWN_ISSUER = (
@@ -143,41 +140,6 @@ def _translate_client_errors(url: str) -> Iterator[None]:
             raise asyncio.CancelledError
 
 
-class _RequestBody:
-    """Feeds chunks to pyreqwest, which would otherwise keep reading them after the request ended or was cancelled."""
-
-    def __init__(self, chunks: AsyncIterator[Chunk], inactivity: asyncio.Timeout, min_bytes_per_second: float) -> None:
-        self._min_bytes_per_second = min_bytes_per_second
-        self._chunks = chunks
-        self._inactivity = inactivity
-        self._is_closed = False
-        self._read_bytes = 0
-        self._read: asyncio.Future[Chunk | None] | None = None
-
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> memoryview:
-        if not self._is_closed:
-            self._read = asyncio.create_task(self._read_chunk())
-            await asyncio.wait([self._read])
-        # A body that ends before its Content-Length aborts the connection, so the receiver cannot take it as complete.
-        if self._is_closed or self._inactivity.expired() or not self._read or (chunk := self._read.result()) is None:
-            raise StopAsyncIteration
-        # No progress is visible while the buffers drain, which on a slow link takes longer than the timeout.
-        self._read_bytes += len(chunk)
-        drain_seconds = min(self._read_bytes, MAX_BUFFERED_BYTES) / self._min_bytes_per_second
-        self._inactivity.reschedule(get_time() + drain_seconds + INACTIVITY_TIMEOUT_SECONDS)
-        return memoryview(chunk)
-
-    async def _read_chunk(self) -> Chunk | None:
-        return await anext(self._chunks, None)
-
-    async def aclose(self) -> None:
-        self._is_closed = True
-        await cancel_tasks([self._read] if self._read else [])
-
-
 class _ResponseTimeout:
     """The timeout for the start of a download. A proxy that buffers responses delays it for the whole transfer."""
 
@@ -203,32 +165,32 @@ class HttpsChannel:
         self._client = client
         self._url = url
         self._get_token = get_token
-        self._upload_meter = LinkMeter()
         self._download_meter = LinkMeter()
         self._response_timeout = _ResponseTimeout()
         self._unanswered_paths: set[str] = set()  # The latest request to each ended before its response started.
 
     async def call(self, request: Request[R], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS) -> R:
+        """Only a peer that has begun to answer gets time for a slow body, in a repetition of the request."""
         path, response_type = get_request_path(type(request)), get_response_type(type(request))
-        builder = self._build_request("POST", path)
-        builder = builder.header("content-type", MSGPACK_TYPE).body_bytes(msgspec.msgpack.encode(request))
-        body_seconds = 0.0 if response_type is Empty else MAX_MESSAGE_SECONDS
-        async with self._open_response(builder, path, timeout_seconds, body_seconds) as response:
-            body = await self._read_body(response, timeout_seconds)
-            return cast("R", decode_response(self._url, response.status, body, response_type))
+        start_time, body_seconds = get_time(), 0.0
+        while True:
+            builder = self._build_request("POST", path)
+            builder = builder.header("content-type", MSGPACK_TYPE).body_bytes(msgspec.msgpack.encode(request))
+            async with self._open_response(builder, path, timeout_seconds, body_seconds) as response:
+                try:
+                    body = await self._read_body(response, timeout_seconds)
+                except UnreachableError:
+                    # Repeat only after the total timeout, which the client measures with another clock.
+                    if body_seconds or get_time() - start_time < 0.9 * timeout_seconds:
+                        raise
+                else:
+                    return cast("R", decode_response(self._url, response.status, body, response_type))
+            body_seconds = MAX_MESSAGE_SECONDS
 
-    async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult:
-        builder = self._build_request("PUT", upload.get_path()).headers(create_length_headers(upload.size))
-        total_seconds = INACTIVITY_TIMEOUT_SECONDS + upload.size / MIN_AVERAGE_UPLOAD_BYTES_PER_SECOND
-        builder = builder.timeout(timedelta(seconds=total_seconds))
-        min_rate = max(MIN_UPLOAD_BYTES_PER_SECOND, self._upload_meter.min_bytes_per_second / MAX_SLOWDOWN_FACTOR)
-        with self._upload_meter.measure_transfer() as transfer, _translate_client_errors(self._url):
-            async with (
-                asyncio.timeout(INACTIVITY_TIMEOUT_SECONDS) as inactivity,
-                contextlib.aclosing(_RequestBody(transfer.count_chunks(chunks), inactivity, min_rate)) as request_body,
-                builder.body_stream(request_body).build_streamed() as response,
-            ):
-                body = await self._read_body(response, INACTIVITY_TIMEOUT_SECONDS)
+    async def put_range(self, upload: Upload, data: Chunk, timeout_seconds: float) -> UploadResult:
+        builder = self._build_request("PUT", upload.get_path()).headers(create_length_headers(len(data)))
+        async with self._open_response(builder.body_bytes(data), REPLICAS_PATH, timeout_seconds, 0.0) as response:
+            body = await self._read_body(response, timeout_seconds)
             return cast("UploadResult", decode_response(self._url, response.status, body, UploadResult))
 
     @contextlib.asynccontextmanager

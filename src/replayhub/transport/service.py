@@ -101,7 +101,8 @@ class Channel(Protocol):
     async def call(self, request: Request[R], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS) -> R:
         """Send `request`. The timeout applies until the response starts; after that, only to inactivity."""
 
-    async def put_segment(self, upload: Upload, chunks: AsyncIterator[Chunk]) -> UploadResult: ...
+    async def put_range(self, upload: Upload, data: Chunk, timeout_seconds: float) -> UploadResult:
+        """Send a range of a file or, without `upload.upload_id`, all of it. The timeout covers the whole request."""
 
     def get_segment(
         self,

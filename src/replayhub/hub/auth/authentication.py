@@ -16,7 +16,9 @@ class Authenticator:
         self._accept_expired_tokens = accept_expired_tokens
 
     def authenticate(self, token: str) -> Principal:
-        token_hash = hash_token(token)
+        return self.authenticate_hash(hash_token(token))
+
+    def authenticate_hash(self, token_hash: str) -> Principal:
         grant = self._tokens.find_grant(token_hash)
         if grant is None:
             raise AuthenticationError(

@@ -147,11 +147,8 @@ class ReplicaStore:
         await self.publish_replica(incoming, upload)
 
     async def receive_replica(self, incoming: IncomingSegment, chunks: AsyncIterable[Chunk]) -> None:
-        await incoming.receive(chunks)
         # P1, R7: a checksum from a site proves nothing, so each hub of a save hashes the decoded bytes itself.
-        if incoming.size != (header := incoming.get_header()).size:
-            with incoming.open_follower(UPLOAD_CHUNK_BYTES) as read_chunks:
-                await self._files.verify_decompressed(incoming.id, header, read_chunks, incoming.size)
+        await gather_all(incoming.receive(chunks), self._files.verify_while_arriving(incoming))
 
     async def publish_replica(self, incoming: IncomingSegment, upload: Upload) -> None:
         # If the rename fails, the row must not make an older, unusable file of that name count as a copy.

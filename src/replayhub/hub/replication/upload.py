@@ -7,15 +7,14 @@ from collections.abc import AsyncIterable, AsyncIterator
 import msgspec
 
 from replayhub.concurrency import gather_all, get_time
-from replayhub.errors import StorageFullError, UnavailableError
+from replayhub.errors import StorageFullError, UnavailableError, UnreachableError
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.replication.rebalancing import MoveQueue
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
-from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
-from replayhub.node.progress import ThroughputMonitor
+from replayhub.node.range_uploader import OutgoingFile
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
@@ -26,6 +25,20 @@ MIN_RETRY_INTERVAL_SECONDS = 2.0  # One attempt can reach a hub twice: from the 
 MAX_REFUSAL_COUNT = 1024
 
 
+class _TimedBody:
+    def __init__(self, chunks: AsyncIterable[Chunk]) -> None:
+        self._chunks = chunks
+        self._last_chunk_time = get_time()
+
+    async def __aiter__(self) -> AsyncIterator[Chunk]:
+        async for chunk in self._chunks:
+            self._last_chunk_time = get_time()
+            yield chunk
+
+    def get_seconds_since_end(self) -> float:
+        return get_time() - self._last_chunk_time
+
+
 class UploadReceiver:
     def __init__(self, node: Node, replicas: ReplicaStore, author: RecordWriter, moves: MoveQueue) -> None:
         self._node = node
@@ -34,7 +47,6 @@ class UploadReceiver:
         self._moves = moves
         self._refusal: tuple[Upload, float] | None = None
         self._first_refusal_times: dict[str, float] = {}  # By segment ID, oldest first.
-        self._throughput = ThroughputMonitor(prior=node.throughput)  # Cache fills use the other direction of the link.
 
     def get_refused_upload(self) -> Upload | None:
         """Return the latest upload that this hub refused for its cap, if that was recent and it is still unsaved."""
@@ -66,21 +78,29 @@ class UploadReceiver:
         if upload.save_time is not None:
             # R5: a holder would list an interrupted import with the present time. It lists no replica without a site.
             upload = Upload(upload.id, upload.size)
-        is_overrun = self._is_overrun(upload)
+        is_overrun, body = self._is_overrun(upload), _TimedBody(chunks)
         async with self._create_incoming(upload, is_overrun=is_overrun) as incoming:
             if not self._list_peers(upload):
                 raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
             if is_overrun:
-                write = self._replicas.receive_replica(incoming, chunks)
+                write = self._replicas.receive_replica(incoming, body)
             else:
-                write = self._replicas.store_replica(incoming, upload, chunks)
-            await gather_all(write, self._forward_segment(incoming, upload))
+                write = self._replicas.store_replica(incoming, upload, body)
+            _, second_hub = await gather_all(write, self._forward_segment(incoming, upload))
             if is_overrun:  # Only now, because no prune would remove a single, unlisted copy above the cap.
                 await self._replicas.publish_replica(incoming, upload)
+        store_seconds = body.get_seconds_since_end()
         # R4: both hubs have verified the hash and synced the file, its name and its row.
         await self._author.publish_add(publication, incoming.get_header())
         # P1: the add is now durable on two hubs too, so the loss of any one hub loses neither bytes nor listing.
-        return UploadResult("saved")
+        seconds = body.get_seconds_since_end()
+        return UploadResult(
+            "saved",
+            second_hub=second_hub,
+            commit_seconds=seconds,
+            store_seconds=store_seconds,
+            add_seconds=seconds - store_seconds,
+        )
 
     def _attribute_repair(self, upload: Upload) -> Upload:
         """The site that sends a cached copy need not be its publisher, so only an existing add can attribute it."""
@@ -89,10 +109,11 @@ class UploadReceiver:
         return msgspec.structs.replace(upload, site=add.site, agent=add.agent)
 
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
+        body = _TimedBody(chunks)
         async with self._create_incoming(upload, is_overrun=self._is_overrun(upload)) as incoming:
-            await self._replicas.store_replica(incoming, upload, chunks)
+            await self._replicas.store_replica(incoming, upload, body)
         # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
-        return UploadResult("stored")
+        return UploadResult("stored", commit_seconds=body.get_seconds_since_end())
 
     @contextlib.asynccontextmanager
     async def _create_incoming(self, upload: Upload, *, is_overrun: bool) -> AsyncIterator[IncomingSegment]:
@@ -106,11 +127,18 @@ class UploadReceiver:
             with self._moves.prioritize_upload():
                 yield incoming
 
-    async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> None:
+    async def _forward_segment(self, incoming: IncomingSegment, upload: Upload) -> str:
+        """Return the hub that has stored the second copy."""
         second_copy = msgspec.structs.replace(upload, is_replica=True)
         with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
-            await upload_hedged(second_copy, follow_chunks, lambda: self._list_peers(upload), self._throughput)
+            header = await incoming.wait_for_header()
+            file = OutgoingFile(second_copy, follow_chunks, lambda: self._list_peers(upload), header.size, incoming)
+            try:
+                hub_name, _ = await self._node.range_uploader.upload_file(file)
+            except UnreachableError as error:  # The sender would take that for its own connection's, and resume here.
+                raise UnavailableError(f"Hub {self._node.name} could not store a second copy. {error}") from error
+        return hub_name
 
     def _list_peers(self, upload: Upload) -> list[HubLink]:
         links = [link for link in self._node.list_sources(upload.id) if link.is_accepting]
-        return sorted(links, key=lambda link: link.name == upload.slow_hub)
+        return sorted(links, key=lambda link: link.name in (upload.slow_hubs or "").split(","))

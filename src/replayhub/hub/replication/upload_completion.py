@@ -15,9 +15,8 @@ from replayhub.hub.replicas.index import Replica
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.replication.replica_query import SURVEY_BATCH_SIZE, Surveyor
 from replayhub.names import is_publisher
-from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
-from replayhub.node.progress import ThroughputMonitor
+from replayhub.node.range_uploader import OutgoingFile, RangeUploader
 from replayhub.node.schemas import check_schema
 from replayhub.segment.header import SegmentHeader
 
@@ -34,12 +33,20 @@ class UploadCompleter:
     it. It is kept and repaired like any other, until a publication lists it, the schemas change or its ID is pruned.
     """
 
-    def __init__(self, catalog: Catalog, replicas: ReplicaStore, surveyor: Surveyor, author: RecordWriter) -> None:
+    def __init__(
+        self,
+        catalog: Catalog,
+        replicas: ReplicaStore,
+        surveyor: Surveyor,
+        author: RecordWriter,
+        uploader: RangeUploader,
+    ) -> None:
         self.blocked: dict[str, tuple[str, SegmentHeader | None]] = {}  # By ID: the site, and any refused header.
         self._catalog = catalog
         self._replicas = replicas
         self._surveyor = surveyor
         self._author = author
+        self._uploader = uploader
         self._queue: dict[str, tuple[Replica, list[str], Sequence[HubLink]]] = {}
         self._queued = Signal()
         catalog.add_listeners.append(lambda transaction, adds: self._unblock_ids(transaction, [add.id for add in adds]))
@@ -84,7 +91,9 @@ class UploadCompleter:
         if header and not self._block_if_refused(replica, header):
             second_copy = msgspec.structs.replace(replica.get_upload(), is_replica=True)
             with self._replicas.open_replica(replica.id) as read_chunks:
-                await upload_hedged(second_copy, read_chunks, lambda: list(links), ThroughputMonitor())
+                await self._uploader.upload_file(
+                    OutgoingFile(second_copy, read_chunks, lambda: list(links), header.size)
+                )
             await self._replicas.index.schedule_checks([replica.id])
 
     async def _complete_upload(self, replica: Replica, other_holders: list[str]) -> None:

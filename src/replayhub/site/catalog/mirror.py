@@ -67,7 +67,9 @@ class CatalogMirror:
         return next((link.name for link in self.rank_hubs()), None)
 
     async def maintain_link(self, link: HubLink) -> None:
-        is_saturated = self._node.throughput.is_saturated
+        def is_saturated() -> bool:
+            return self._node.downloader.is_saturated() or self._node.range_uploader.driver.is_saturated()
+
         await self._node.follower.follow_hub(link, self._poll_hub, is_saturated, self._get_back_off_seconds)
 
     def _get_back_off_seconds(self) -> float:

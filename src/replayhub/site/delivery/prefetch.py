@@ -11,7 +11,7 @@ from replayhub.catalog.records import Add
 from replayhub.concurrency import Signal, gather_all, get_time
 from replayhub.errors import ReplayHubError, UnavailableError
 from replayhub.node.base import Node
-from replayhub.node.progress import SLOW_TRANSFER_SECONDS
+from replayhub.node.transfer_driver import SLOW_TRANSFER_SECONDS
 from replayhub.site.agents.cursors import CursorStore
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.delivery.demand import AgentDemand
@@ -30,6 +30,7 @@ GROUP_CACHE_FRACTION = 1 / 32  # The checks for space do not count the other dow
 SCAN_BATCH_SIZE = 1024
 RESUME_COUNT_PER_STREAM = 256
 PREFETCH_ATTEMPT_COUNT = 4
+INITIAL_BYTES_PER_SECOND = 500e3  # Assumed until downloads have been measured.
 RETRY_SECONDS = 0.5
 OWN_UPLOAD_WAIT_SECONDS = 2.0
 
@@ -111,7 +112,8 @@ class Prefetcher:
         max_start_time = get_time() + SLOW_TRANSFER_SECONDS
 
         async def download_demanded(job: Job) -> None:
-            is_slow = self._node.throughput.estimate_seconds(job.add.stored_size) > SLOW_TRANSFER_SECONDS
+            bytes_per_second = self._node.downloader.meter.get_bytes_per_second() or INITIAL_BYTES_PER_SECOND
+            is_slow = job.add.stored_size / bytes_per_second > SLOW_TRANSFER_SECONDS
             try:
                 await self._download(job, Priority.PULL, lambda: is_slow and has_slow_upload(max_start_time))
             finally:

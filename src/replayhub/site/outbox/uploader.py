@@ -4,16 +4,17 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import msgspec
 
 from replayhub.concurrency import cancel_tasks, gather_all, get_time
 from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableError
 from replayhub.node.base import Node
-from replayhub.node.hedging import upload_hedged
 from replayhub.node.links import HubLink
-from replayhub.node.progress import SLOW_TRANSFER_SECONDS, ThroughputMonitor
+from replayhub.node.range_uploader import OutgoingFile
+from replayhub.node.transfer_driver import SLOW_TRANSFER_SECONDS
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.outbox.entry import OutboxEntry
 from replayhub.site.outbox.queue import Outbox
@@ -23,7 +24,6 @@ from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk
 from replayhub.store.compression import open_stored_file
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
-from replayhub.store.volume import Chunk
 from replayhub.transport.messages.agent import PublicationStatus
 from replayhub.transport.messages.base import Upload
 
@@ -33,6 +33,17 @@ UPLOAD_CONCURRENCY = 4
 SMALL_GROUP_LENGTH = 4  # For each worker. A hub admits 16 uploads of one site.
 ARRIVAL_CONCURRENCY = 4  # Separate workers, so that an agent that stalls while it sends cannot block the queue.
 RETRY_CONCURRENCY = 2  # Separate workers too, so that entries that keep failing take no slot from the others.
+MAX_RECENT_SAVE_COUNT = 4096
+
+
+class SaveTimings(NamedTuple):
+    """The stages of the attempt that saved a segment. They follow each other, so their sum is its duration."""
+
+    hubs: tuple[str, ...]  # The hub that the site sent the segment to, and the one that stored the second copy.
+    compress_seconds: float  # Includes the wait for a segment that was still arriving, and the egress record.
+    upload_seconds: float  # Until the first hub had the last byte. Includes failovers, and the answer's way back.
+    store_seconds: float  # Until both hubs had verified and synced their copies.
+    add_seconds: float  # Until the add was in effect.
 
 
 def _describe_unusable_hub(link: HubLink) -> str:
@@ -51,11 +62,11 @@ def _get_retry_after(error: ReplayHubError) -> float:
 
 class Uploader:
     def __init__(self, node: Node, outbox: Outbox, egress: Egress, mirror: CatalogMirror) -> None:
+        self.recent_saves: dict[str, SaveTimings] = {}  # By segment ID, oldest first. Only for display.
         self._mirror = mirror
         self._egress = egress
         self._node = node
         self._outbox = outbox
-        self._throughput = ThroughputMonitor(prior=node.throughput)  # The uplink may be slower than the downlink.
         self._active_ids: set[str] = set()
         self._start_times: dict[str, float] = {}
         self._arriving_ids: set[str] = set()  # Their uploads are as slow as their agents, whatever the link's speed.
@@ -184,7 +195,7 @@ class Uploader:
         try:
             await incoming.wait_until_readable(0)
             with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
-                await self._save_segment(upload, follow_chunks)
+                await self._save_segment(upload, follow_chunks, incoming)
             # P1: "saved" rests on the two hubs' own hashes and syncs, so it may precede the sync of the outbox file.
             await incoming.wait_until_closed()
             await self._outbox.complete_entry(upload.id, "saved")
@@ -213,32 +224,52 @@ class Uploader:
             yield create_chunk_reader(file, files.run_blocking, UPLOAD_CHUNK_BYTES)
 
     async def send_segment(
-        self, upload: Upload, read_chunks: ChunkReader, before_attempt: Callable[[], None] = lambda: None
-    ) -> None:
-        """Compress a segment once, for all attempts, and upload its stored file."""
+        self,
+        upload: Upload,
+        read_chunks: ChunkReader,
+        before_attempt: Callable[[], None] = lambda: None,
+        incoming: IncomingSegment | None = None,
+    ) -> SaveTimings:
+        """Compress a segment once, for all hubs, and upload its stored file. `read_chunks` may follow `incoming`."""
 
         async def record_attempt(link: HubLink) -> None:
             before_attempt()  # The log must not list a segment that a discard has reported as unsent.
             await self._egress.log.record_upload(upload, read_chunks, link.name)
-
-        def start_attempt(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             before_attempt()
-            return read_stored_file(start, stop)
 
+        start_time, uploader = get_time(), self._node.range_uploader
         async with (
             contextlib.nullcontext((upload.size, read_chunks))
             if upload.is_incompressible
             else open_stored_file(self._node.durable_files, upload.id, upload.size, read_chunks)
         ) as (size, read_stored_file):
+            suspects = uploader.list_suspects()
+            if link := min(self._list_hubs(), key=lambda link: link.name in suspects, default=None):
+                await record_attempt(link)  # Within a range's timeout, a slow disk would look like a silent hub.
+            upload_time = get_time()
             stored_upload = msgspec.structs.replace(upload, size=size)
-            for link in self._list_hubs()[:1]:  # Within an attempt, a slow disk would look like a silent hub.
-                await record_attempt(link)
-            await upload_hedged(stored_upload, start_attempt, self._list_hubs, self._throughput, record_attempt)
+            incoming = incoming if size == upload.size else None
+            hub_name, result = await uploader.upload_file(
+                OutgoingFile(stored_upload, read_stored_file, self._list_hubs, upload.size, incoming, record_attempt)
+            )
+        return SaveTimings(
+            tuple(filter(None, (hub_name, result.second_hub))),
+            upload_time - start_time,
+            max(0.0, get_time() - upload_time - result.store_seconds - result.add_seconds),
+            result.store_seconds,
+            result.add_seconds,
+        )
 
-    async def _save_segment(self, upload: Upload, read_chunks: ChunkReader) -> None:
+    async def _save_segment(
+        self, upload: Upload, read_chunks: ChunkReader, incoming: IncomingSegment | None = None
+    ) -> None:
         await self._egress.check_upload(upload, read_chunks)
         self._start_times[upload.id] = get_time()
         try:
-            await self.send_segment(upload, read_chunks, lambda: self._egress.record_transmission(upload.id))
+            self.recent_saves[upload.id] = await self.send_segment(
+                upload, read_chunks, lambda: self._egress.record_transmission(upload.id), incoming
+            )
         finally:
             del self._start_times[upload.id]
+        if len(self.recent_saves) > MAX_RECENT_SAVE_COUNT:
+            del self.recent_saves[next(iter(self.recent_saves))]

@@ -23,6 +23,7 @@ MSGPACK_TYPE = "application/msgpack"
 JSON_TYPE = "application/json"
 
 MAX_BATCH_ID_COUNT = 4096
+MAX_SLOW_HUB_COUNT = 8
 MAX_WAIT_SECONDS = 30.0
 MAX_TEXT_LENGTH = 500
 MAX_RETRY_AFTER_SECONDS = 60.0
@@ -35,6 +36,7 @@ Reason = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
 NodeUrl = Annotated[str, msgspec.Meta(pattern=r"\Ahttps://[A-Za-z0-9._:\[\]-]+\Z", max_length=300)]
 Address = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._:\[\]-]+:[0-9]{1,5}\Z", max_length=290)]
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 Timestamp = Annotated[float, msgspec.Meta(ge=0, le=1e12)]  # Excludes NaN and infinity, whose age cannot be displayed.
 
 
@@ -84,24 +86,33 @@ class Upload(msgspec.Struct, frozen=True):
     """Describes the body of `PUT /v1/segments/{id}` or, with `is_replica`, of `PUT /v1/replicas/{id}`."""
 
     id: SegmentId
-    size: Count  # Of the body. For a hub, that is a stored file, which may be compressed.
+    size: Count  # Of the file. For a hub, that is a stored file, which may be compressed.
     agent: Name = UNKNOWN_NAME
     site: Name = UNKNOWN_NAME  # Believed only from a hub. A site is identified by its token.
     is_replica: bool = False
     is_incompressible: bool = False  # The publisher has tried a sample, so the site sends the segment raw at once.
-    slow_hub: Name | None = None  # The hub that this upload hedges against, and the last choice for its second copy.
+    slow_hubs: str | None = None  # Comma-separated: the sender's suspects, and the last choices for the second copy.
     session: Name | None = None  # Of the `Agent` that publishes. A site refuses that of a removed agent.
     save_time: Timestamp | None = None  # Only from an operator: `Add.time` in the catalog of a removed hub.
     earliest_save_time: Timestamp | None = None  # `Add.earliest_time` in that catalog.
     replaced_stream: StreamId | None = None  # With `save_time`, this and `replaced_sequence` are the dot of that add.
     replaced_sequence: SequenceNumber = 0
+    upload_id: Name | None = None  # If set, the body is only the range from `start` to `stop`. An empty one commits.
+    start: Count = 0
+    stop: Count = 0
+    is_open: bool = False  # The hub has accepted another range with this `upload_id`, and refuses if it has lost that.
 
     def __post_init__(self) -> None:
+        if not self.start <= self.stop <= self.size:
+            raise ValueError(f"the range from {self.start} to {self.stop} is not within size={self.size}")
         if self.earliest_save_time is not None and (self.save_time is None or self.save_time < self.earliest_save_time):
             raise ValueError("earliest_save_time needs a save_time that is not earlier")
 
     def get_path(self) -> str:
-        fields = {"agent": self.agent, "site": self.site, "slow_hub": self.slow_hub, "session": self.session}
+        fields = {"agent": self.agent, "site": self.site, "slow_hubs": self.slow_hubs, "session": self.session}
+        if self.upload_id:
+            fields |= {"upload_id": self.upload_id, "size": str(self.size), "start": str(self.start)}
+            fields["is_open"] = "true" if self.is_open else None
         fields["is_incompressible"] = "true" if self.is_incompressible else None
         import_names = "save_time", "earliest_save_time", "replaced_stream", "replaced_sequence"
         if self.save_time is not None:
@@ -111,5 +122,11 @@ class Upload(msgspec.Struct, frozen=True):
 
 
 class UploadResult(msgspec.Struct, omit_defaults=True):
-    status: Literal["queued", "stored", "saved"]  # In a site's outbox; on one hub; on two hubs and in the catalog.
+    # A range, in a hub's memory only; in a site's outbox; on one hub; on two hubs and in the catalog.
+    status: Literal["received", "queued", "stored", "saved"]
     receipt_id: Name | None = None  # From a site. It names this publication in `GetReceipts`.
+    second_hub: Name | None = None  # With "saved".
+    disk_seconds: Seconds = 0.0  # With "received": the age of the oldest unfinished write to the hub's disk.
+    commit_seconds: Seconds = 0.0  # From the end of this request's body until the hub's answer.
+    store_seconds: Seconds = 0.0  # From the file's last byte until its copies were verified and synced.
+    add_seconds: Seconds = 0.0  # From then until the add was in effect.

@@ -92,6 +92,12 @@ class ReportCorruption(Request[Empty]):
     id: SegmentId
 
 
+class AbortUpload(Request[Empty]):
+    """Discards the ranges that the caller has sent with `upload_id`, unless they are the whole file."""
+
+    upload_id: Name
+
+
 class RegisterSite(Request[Empty]):
     disk_generation: Count
 

@@ -88,7 +88,6 @@ class Ping(Request[Empty]):
     """Succeeds if the node is reachable and accepts the token."""
 
     padding: bytes = b""  # Ignored. It gives a probe of the link its size.
-    disk_timeout_seconds: WaitSeconds = 0.0  # Unless 0, fail if an unfinished durable write is older than this.
 
 
 class RecordsResponse(msgspec.Struct):
