@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 import msgspec
 from blake3 import blake3
 
-from replayhub.catalog.records import SequenceNumber, StreamId
+from replayhub.catalog.records import Kind, SequenceNumber, StreamId, get_kind
 
 Heads = dict[StreamId, SequenceNumber]
 """For each stream, the sequence up to which a node holds every record."""
@@ -38,12 +38,14 @@ class VersionVector:
         self.heads: Heads = {}  # Ordered from the least to the most recently advanced stream.
         self._entry_hashes: dict[int, int] = {}
         self._total_hash = 0
+        self.prune_generation = 0  # Increases whenever a prune stream advances.
 
     def advance(self, stream: int, head: int) -> None:
         if head <= self.heads.get(stream, 0):
             return
         self.heads.pop(stream, None)
         self.heads[stream] = head
+        self.prune_generation += get_kind(stream) == Kind.PRUNE
         entry_hash = int.from_bytes(blake3(struct.pack("<QQ", stream, head)).digest(16))
         self._total_hash ^= self._entry_hashes.get(stream, 0) ^ entry_hash
         self._entry_hashes[stream] = entry_hash

@@ -52,6 +52,7 @@ from replayhub.hub.sites.reports import SiteReports
 from replayhub.hub.task_monitor import TaskMonitor
 from replayhub.hub.transfer.batch_reads import BatchReader
 from replayhub.hub.transfer.cache_fill import CacheFiller
+from replayhub.hub.transfer.open_files import OpenFiles
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
@@ -152,6 +153,7 @@ class Hub(Node):
         self.range_pool = create_pool("ranges", slot_count=1024, client_slot_count=32, has_client_reservations=True)
         self.fill_pool = create_pool("cache fills", slot_count=8, client_slot_count=8)
         self.cache_filler = CacheFiller(self, self.fill_pool)
+        self.open_files = OpenFiles(self)
         self.scheduler = SendScheduler()
         self.routes = self._create_routes()
 
@@ -403,25 +405,28 @@ class Hub(Node):
         await self.check_read_access(principal)
         self.check_unstored_records(principal, segment_id)
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
-        await self.replicas.detect_missing_file(segment_id)
-        pool = self.download_pool if request.range_time is None else self.range_pool
+        if segment_id not in self.open_files:
+            await self.replicas.detect_missing_file(segment_id)
+        is_range = request.range_time is not None
+        pool = self.range_pool if is_range else self.download_pool
         if is_peer:  # It has at most one other source, and sites wait for it, so its ranges are not refused.
             pool, request = self.peer_download_pool, request._replace(range_time=None)
-        opening = open_segment_source(
-            self,
-            principal.name,
-            segment_id,
-            may_fetch=not is_peer,
-            may_follow=principal.role == "site",
-            request=request,
-        )
-        if is_forwarded := request.range_time is not None and self.cache_filler.is_uncacheable(segment_id):
-            opening = forward_ranges(self, segment_id)
         async with contextlib.AsyncExitStack() as slot, self.verify_on_disk_error(segment_id):
             async with refuse_when_late(request):
                 await slot.enter_async_context(pool.admit(principal.name))
-                if not is_peer and not is_forwarded:
-                    await self.cache_filler.start_fill(principal.name, segment_id)
+            if is_range and (source := slot.enter_context(self.open_files.borrow_source(segment_id))):
+                yield self.scheduler.schedule_response(principal, request, source)
+                return
+            if request.range_time is not None and self.cache_filler.is_uncacheable(segment_id):
+                opening = forward_ranges(self, segment_id)
+            else:
+                if not is_peer:
+                    async with refuse_when_late(request):
+                        await self.cache_filler.start_fill(principal.name, segment_id)
+                may_follow = principal.role == "site"
+                opening = open_segment_source(
+                    self, principal.name, segment_id, may_fetch=not is_peer, may_follow=may_follow, request=request
+                )
             async with opening as source:
                 yield self.scheduler.schedule_response(principal, request, source)
 
