@@ -3,6 +3,7 @@ import secrets
 import subprocess
 import sys
 
+from replayhub.transport.messages.batch import ReadSegmentBatch
 from tests.harness import create_segment, upload_segment
 from tests.harness.https import send_request, sum_metric
 
@@ -26,6 +27,15 @@ def test_an_upload_is_counted_once(shared_network):
     assert sum_metric(hub, "transfer_bytes_total", route="upload") == segment.size
     assert sum_metric(hub, "transfer_duration_seconds_count", route="upload") == 1
     assert sum_metric(hub, "segment_bytes", node=hub.name) == segment.size
+
+
+def test_a_batch_is_counted_once(start_network):
+    network = start_network(2, 1, site_config={"prefetch_tasks": []})
+    hub, segment = network.hubs[0], create_segment()
+    channel = network.create_site_channel(network.sites[0], hub)
+    upload_segment(channel, segment)
+    assert list(channel.call(ReadSegmentBatch([segment.id])).files) == [segment.id]
+    assert sum_metric(hub, "transfer_bytes_total", route="download") == segment.size
 
 
 def test_unknown_paths_share_one_series(shared_network):

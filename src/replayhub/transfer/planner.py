@@ -149,7 +149,7 @@ class Planner:
         transfer = self.transfers[event.key] = Transfer(event, self._now, next(self._ids), routes, self._node_name)
         bisect.insort(self.queues[event.direction], transfer, key=_get_order)
         self._changed[transfer] = None
-        if transfer.is_upload and transfer.is_small:
+        if transfer.is_small:
             transfer.retry_suspect(self._now)
         if transfer.own_blocks:
             self._relay_fills[transfer] = None
@@ -421,10 +421,7 @@ class Planner:
 
     def _probe_routes(self, transfer: Transfer) -> None:
         """Measure a suspect peer again, and the alternatives to a slow one. A probe needs no room in the link."""
-        if not transfer.usable_hubs:
-            return
-        if transfer.is_small:
-            self._retry_suspect(transfer)
+        if not transfer.usable_hubs or transfer.is_small:
             return
         best = transfer.usable_hubs[0]
         is_slow = best.window_bytes < MAX_ROUTE_BYTES / 2 and self._may_divert(transfer)
@@ -445,15 +442,6 @@ class Planner:
                     run = select_first_run((route in transfer.hubs and last_blocks) or blocks, max_bytes)
                     self._start_attempt(transfer, route, run, is_probe=True)
                     return
-
-    def _retry_suspect(self, transfer: Transfer) -> None:
-        """A probe of a small file would be cancelled by its other copy, so a preferred suspect gets the file itself."""
-        for route in () if transfer.is_upload else transfer.hubs[: transfer.hubs.index(transfer.usable_hubs[0])]:
-            is_due = route.is_suspect and self._now >= route.probe_time and not route.request_count
-            if is_due and transfer.can_serve(route, transfer.leader):
-                route.record_probe(self._now)
-                self._start_attempt(transfer, route, transfer.unassigned)
-                return
 
     def _commit_upload(self, transfer: Transfer) -> None:
         committing = [attempt.route for attempt in transfer.attempts.values() if attempt.is_commit]

@@ -140,7 +140,7 @@ class Transfer:
         assembly.missing, assembly.sent_blocks = create_mask(assembly.version.size), {}
 
     def retry_suspect(self, now: float) -> None:
-        """A small upload has no range to spare for a probe, so it is itself the probe of a preferred hub."""
+        """A small file has no range to spare for a probe, so it is itself the probe of a preferred hub."""
         for hub in self.hubs:
             if hub.is_suspect and now >= hub.probe_time and not hub.request_count:
                 hub.record_probe(now)

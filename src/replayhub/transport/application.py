@@ -31,7 +31,6 @@ from replayhub.transport.messages.base import (
     Upload,
     get_request_path,
 )
-from replayhub.transport.messages.batch import SegmentBatch
 from replayhub.transport.messages.replication import MAX_REPORT_BYTES, StoreSiteReport
 from replayhub.transport.refusal_log import RefusalLog
 from replayhub.transport.release import RELEASE, check_caller_release
@@ -151,8 +150,6 @@ class Application:
                 response = await self._service.handle_request(principal, request)
                 if principal.role == "site":  # It may have been suspended while its poll was open.
                     self._service.authenticate(exchange.get_token())
-                if isinstance(response, SegmentBatch):
-                    exchange.route, exchange.streamed_bytes = "download", sum(map(len, response.files.values()))
                 exchange.send_message(response)
         elif method == "GET" and path == "/metrics":
             exchange.send_metrics(await self._metrics.render_metrics(exchange.get_token()))
