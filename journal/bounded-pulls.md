@@ -3,7 +3,7 @@
 ## Problem
 
 A learner that was a quarter slower than the feed went from rounds of 2.3 s to 29 s in 8 rounds. With `limit=8`, its data was 57 s
-old after 75 s. [Performance](../docs/performance.md#slow-learners) has the present figures and their method.
+old after 75 s. [Learning](../docs/learning.md#slow-learners-and-slow-links) has the present figures and their method.
 
 ## Batches
 
@@ -21,7 +21,15 @@ Keeping the leftovers in the process and yielding them last was rejected: they a
 
 The guess was that `order="newest"` alone bounds the age. In 50 rounds at half the feed's speed, the four busy groups stayed below
 1.5 rounds. But a group whose rate equals its share of the round is a stack at full load, which sometimes drains to its bottom:
-two such groups had medians below 1 round, and maxima of 2.7 and 12.6. `skip_backlog(keep_newest=1)` after each pull bounds them all.
+two such groups had medians below 1 round, and maxima of 2.7 and 12.6. `skip_backlog(keep_newest=1)` after each pull bounds them all,
+but it also gives up the history of old tasks. The pull now serves a group's earlier segments after all arrivals, if that group has
+arrivals itself. Serving all arrivals first, whatever the group, was rejected: a saturating feed would starve the old tasks.
+
+That alone gave a maximum of 1.8 rounds on idle cores, and 2.0 to 4.1 on saturated ones. The guess is that a delayed arrival made its
+group count as idle, so a group now stays active for one more pull. Three seeds then gave 1.7 rounds, but on idle cores, so that change's
+own gain is not measured. With fewer arrivals than the learner can take, it still gets earlier segments, as it should.
+
+A pull examines the newest 1,024 candidates. Behind a larger backlog of newer segments, an old task waits until that has drained.
 
 ## Slow links
 
@@ -35,7 +43,13 @@ for an agent that leaves segments behind; for a timed pull it now does, because 
 | With `skip_backlog(keep_newest=1)`, while the site also prefetched skipped segments | 0.9 | 1.3 |
 | With it, and without that prefetch | 1.5 | 1.4 |
 
-These are single runs of 15 to 25 rounds. A download takes about one round there, so the skip discards many that are in progress.
+These are single runs of 15 to 25 rounds. A download takes about one round there, so the skip discarded many that were in progress.
+A skip after a timed pull now keeps those: 1.1 segments a second before, and 3.7 after (one run of 20 rounds each; the second is
+`replayhub experiment pace --bottleneck link --link-rate "12 Mbit/s"`, and also has range downloads). Keeping them after every pull would make
+the result of a skip depend on timing for programs that bound nothing. In that run, the median age was 1.6 s, but the maximum
+was 26 s, with and without the skip. A skip keeps an old segment only while it is downloading, so one download probably took that long. The cause was not found.
+
+Learners of the experiment first ran as threads. Their training then shared one interpreter lock, and rounds of 2 s took up to 4.1 s.
 
 ## Prefetch order
 

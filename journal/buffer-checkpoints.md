@@ -20,7 +20,7 @@ average of 50 to 100, so times are rough. Ranges are of three alternating runs; 
 | | Directory | 1.8 to 4.6 s | 0.07 to 0.08 s | 25% |
 | 8 GB of random bytes | Directory | 18.7 s | 0.16 s | under 0.1% |
 
-Loading the 8 GB took 9.7 s. A file for each segment costs an fsync each, which shows with 4 kB segments. One file for each
+Loading the 8 GB took 9.7 s. A repeat with 6 GB on one core gave 17.7 s, 0.08 s and under 0.1%. A file for each segment costs an fsync each, which shows with 4 kB segments. One file for each
 checkpoint would avoid that, but a prune would have to rewrite it.
 
 ## With a directory
@@ -39,10 +39,10 @@ That run found temporary manifests that nothing deleted; opening the directory n
 
 ## Without a directory
 
-The aim was at most one more copy. It is met for data that compresses over 4 times, and **missed for random bytes**.
-A state is documented to have built-in types. `torch.save` builds the whole pickle in memory, and protocol 2 has no opcode
-for bytes, so each built-in representation exists at least twice: in the state, and in the pickle. Only tensors bypass that.
-A state with tensors was not built: it breaks programs that rely on built-in types, and `map_location="cuda"` would load the buffer onto the GPU.
+The aim is at most one more copy. The rows marked "No directory" above are of a first design, with zstd frames as base64 text. Its 401% for
+random bytes fit three copies of that text at 133% each: ours, the pickle that `torch.save` builds in memory, and the copy that it writes.
+Plain `bytes` are worse, because protocol 2 has no opcode for them. Only tensors bypass the pickle.
 
-The first version decoded base64 with the standard library, and loaded 1 GB of random bytes in 13 to 15 s, against 0.2.0's 8 to 9.6 s.
-With msgspec, 400 MB load in 2.6 to 3.2 s, against 3.3 to 4.0 s.
+So the state now has `bytes`, in a dictionary whose `__reduce_ex__` presents them as tensors under protocol 2, without a copy. For 400 MB of
+random bytes, one run measured 101% more memory, saves of 1.8 and 1.7 s, and a load of 0.9 s; for 1 GB, 100.5%. The costs: `json.dump` refuses
+such a state, and `map_location="cuda"` loads the compressed rows onto the GPU. `pickle.dumps` adds its own result to the one copy.
