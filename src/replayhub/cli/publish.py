@@ -48,13 +48,19 @@ def command(
                     receipt.wait(timeout_seconds)
         except ReplayHubError as error:
             wait_error = None if isinstance(error, WaitTimeoutError) else error
-    receipt_statuses = dict.fromkeys(receipts, "queued")
+    receipt_statuses, has_statuses = dict.fromkeys(receipts, "queued"), False
     with contextlib.suppress(ReplayHubError):  # The site has acknowledged that much, even if requests fail now.
         for path, receipt in receipts.items():
             try:
                 receipt_statuses[path] = receipt.status
             except NotFoundError:
                 receipt_statuses[path] = "missing"
+        has_statuses = True
+    timings = {}
+    with contextlib.suppress(ReplayHubError):
+        # A site that did not answer for the statuses would delay the exit by another timeout.
+        for path, receipt in receipts.items() if as_json and has_statuses else ():
+            timings[path] = receipt.timings
     statuses = []
     for path in files[:handled_count]:
         segment_id, status = (
@@ -62,7 +68,8 @@ def command(
         )
         file_name = click.format_filename(path)
         text = f"{segment_id or '-'}  {status}  {escape_text(file_name)}"
-        print_result({"id": segment_id, "status": status, "file": file_name}, text, as_json=as_json)
+        result = {"id": segment_id, "status": status, "file": file_name, "timings": timings.get(path)}
+        print_result(result, text, as_json=as_json)
         statuses.append(status)
     failures = [
         f"{format_count(statuses.count(status), 'file')}: {description}."

@@ -9,9 +9,10 @@ from replayhub.client.array_origins import record_publication
 from replayhub.client.compressibility import is_incompressible
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, Deadline, NodeConnection, clamp_socket_timeout
 from replayhub.client.session_channel import SessionChannel
+from replayhub.client.timings import StageTimer, Timings
 from replayhub.errors import ConfigurationError, NotFoundError, SegmentPrunedError, UnavailableError, WaitTimeoutError
 from replayhub.segment.encoding import encode_segment
-from replayhub.transport.messages.agent import Flush, GetReceipts, PublicationStatus
+from replayhub.transport.messages.agent import Flush, GetReceipts, GetSaveStages, PublicationStatus
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Upload
 
 ReceiptStatus = Literal["queued", "saved", "pruned"]
@@ -100,9 +101,18 @@ class Receipt:
 
     _receipt_id: str | None = None  # A site or a pickle of an earlier release has none.
     _was_saved = False
+    _publish_seconds: Mapping[str, float] = {}
+    _final_timings: Timings | None = None
 
-    def __init__(self, connection: NodeConnection, segment_id: str, receipt_id: str | None = None) -> None:
+    def __init__(
+        self,
+        connection: NodeConnection,
+        segment_id: str,
+        receipt_id: str | None = None,
+        publish_seconds: Mapping[str, float] | None = None,
+    ) -> None:
         self.segment_id = segment_id
+        self._publish_seconds = publish_seconds or {}
         self._receipt_id = receipt_id
         self._connection: NodeConnection | tuple[Path | None, float] = connection
 
@@ -120,7 +130,17 @@ class Receipt:
         """The present status of this publication. Only a prune changes "saved"."""
         return self._request_status(0.0, None)
 
-    def _request_status(self, wait_seconds: float, deadline: Deadline | None) -> ReceiptStatus:
+    @property
+    def timings(self) -> Timings:
+        """Where the time has gone, from the call of `publish` until the save, or until now while it is queued."""
+        if self._final_timings:
+            return self._final_timings
+        stages = self._open_connection().call(GetSaveStages(self.segment_id))
+        timings = Timings({**self._publish_seconds, **stages.seconds}, stages.nodes)
+        self._final_timings = timings if stages.is_final else None
+        return timings
+
+    def _open_connection(self) -> NodeConnection:
         if isinstance(connection := self._connection, tuple):
             kit_path, timeout_seconds = connection
             if kit_path is None:
@@ -129,7 +149,12 @@ class Receipt:
                     "it. Call Agent.flush(), or publish the segment again."
                 )
             connection = self._connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
-        (status,) = _request_statuses(connection, [self], 0.0 if self._was_saved else wait_seconds, deadline)
+        return connection
+
+    def _request_status(self, wait_seconds: float, deadline: Deadline | None) -> ReceiptStatus:
+        (status,) = _request_statuses(
+            self._open_connection(), [self], 0.0 if self._was_saved else wait_seconds, deadline
+        )
         if status == "unknown":
             raise _create_loss_error([self.segment_id])
         return status
@@ -159,6 +184,8 @@ def publish_segment(
     learner: SessionChannel | None = None,
 ) -> Receipt:
     """Put a segment in the site's outbox. Every agent is delivered it, except the session of `learner`."""
+    timer = StageTimer(["encode", "queue"])
+    timer.start_stage("encode")
     segment = encode_segment(arrays, task)
     record_publication(arrays, segment.id)
     if learner:
@@ -168,6 +195,8 @@ def publish_segment(
     upload = Upload(
         segment.id, segment.size, agent_name, is_incompressible=is_incompressible(segment), session=session_id
     )
+    timer.start_stage("queue")
+    receipt_id = None
     with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.
         result = connection.retry(
             lambda: connection.channel.put_segment(
@@ -175,5 +204,6 @@ def publish_segment(
             ),
             deadline,
         )
-        return Receipt(connection, segment.id, result.receipt_id)
-    return Receipt(connection, segment.id)
+        receipt_id = result.receipt_id
+    timer.stop()
+    return Receipt(connection, segment.id, receipt_id, timer.get_timings().seconds)

@@ -41,6 +41,7 @@ from replayhub.site.outbox.export_policy import ExportPolicy
 from replayhub.site.outbox.listing import OutboxListing
 from replayhub.site.outbox.queue import Outbox
 from replayhub.site.outbox.receipt_requests import ReceiptRequests
+from replayhub.site.outbox.save_stages import SaveStageLog
 from replayhub.site.outbox.unchecked_publications import UncheckedPublications
 from replayhub.site.outbox.upload_policy import Egress
 from replayhub.site.outbox.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
@@ -101,6 +102,7 @@ class Site(Node):
         self._export_policy = ExportPolicy(self.catalog, options.export_schemas)
         self.egress = Egress(self, self.outbox, self._export_policy)
         self.uploader = Uploader(self, self.outbox, self.egress, self.mirror)
+        self._save_stages = SaveStageLog(self.outbox, self.uploader.recent_saves)
         self.outbox_monitor = monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
         index = self.group_index
@@ -176,6 +178,7 @@ class Site(Node):
             agent.Commit: self._create_offline_route(self.sessions.handle_commit),
             agent.RejectSegment: self._create_offline_route(self._handle_reject),
             agent.GetReceipts: self._create_offline_route(self._handle_get_receipts),
+            agent.GetSaveStages: Route(AGENTS, self._save_stages.handle_get, needs_readiness=False),
             agent.Flush: Route(AGENTS, self._receipt_requests.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
             safety.ListSchemas: Route(AGENTS, self._handle_list_schemas),
@@ -301,7 +304,9 @@ class Site(Node):
             self.publish_pool.admit(upload.agent),
             contextlib.aclosing(self._export_policy.check_arrival(upload.id, chunks)) as chunks,
         ):
-            return await self.unchecked_publications.enqueue_segment(principal.token_hash, upload, chunks)
+            result = await self.unchecked_publications.enqueue_segment(principal.token_hash, upload, chunks)
+        self._save_stages.record_receipt(upload.id)
+        return result
 
     @contextlib.asynccontextmanager
     async def open_segment(

@@ -44,6 +44,7 @@ class SaveTimings(NamedTuple):
     upload_seconds: float  # Until the first hub had the last byte. Includes failovers, and the answer's way back.
     store_seconds: float  # Until both hubs had verified and synced their copies.
     add_seconds: float  # Until the add was in effect.
+    end_time: float  # By the event loop's clock.
 
 
 def _describe_unusable_hub(link: HubLink) -> str:
@@ -258,6 +259,7 @@ class Uploader:
             max(0.0, get_time() - upload_time - result.store_seconds - result.add_seconds),
             result.store_seconds,
             result.add_seconds,
+            get_time(),
         )
 
     async def _save_segment(

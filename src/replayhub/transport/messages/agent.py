@@ -223,6 +223,18 @@ class GetReceipts(Request[list[PublicationStatus]]):
     receipt_ids: Annotated[list[Name | None], msgspec.Meta(max_length=MAX_BATCH_ID_COUNT)] = []
 
 
+class SaveStages(msgspec.Struct):
+    seconds: dict[str, float]  # Empty if the site's process no longer remembers the publication.
+    nodes: dict[str, list[str]] = {}
+    is_final: bool = True  # False while the segment is queued.
+
+
+class GetSaveStages(Request[SaveStages]):
+    """Asks where the time has gone since the latest publication of `id` was queued."""
+
+    id: SegmentId
+
+
 class Flush(Request[int]):
     """Waits until the outbox holds nothing that `agent` published, and returns how many segments it still holds."""
 
