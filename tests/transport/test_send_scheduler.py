@@ -3,6 +3,7 @@
 import asyncio
 import math
 import statistics
+from collections import Counter
 
 import pytest
 
@@ -13,6 +14,7 @@ from replayhub.transfer.events import Priority
 from replayhub.transfer.flow_control import RANGE_BYTES, REFUSAL_SECONDS
 from replayhub.transport.send_scheduler import INITIAL_WINDOW_BYTES, SendScheduler
 from replayhub.transport.service import Principal, ReadRequest, SegmentSource
+from replayhub.transport.upload_pause import MAX_PAUSED_FRACTION, UPLOAD_PAUSE_SECONDS
 from tests.harness.coroutines import run_simulated
 from tests.transport.model_sender import Connection, ModelSender, read_chunks
 
@@ -198,3 +200,56 @@ async def test_upload_finds_a_shorter_queue_and_an_endless_one_does_not_starve_d
     with sender.scheduler.prioritize_upload():
         assert await sender.measure_rate(5, warm_up_seconds=0.5) > 0.95 * HUB_RATE
     assert statistics.mean(sender.backlog_seconds) < 0.7 * usual_seconds
+
+
+def start_readers(scheduler):
+    """Return the chunk counts of a stream and of a sequence of ranges, each of which takes 1 ms for a chunk."""
+
+    async def read_forever(name, size):
+        while True:
+            source = SegmentSource(size, read_chunks)
+            source = scheduler.schedule_response(Principal("site", name), ReadRequest(as_stored=True), source)
+            async for _ in source.read_chunks(0, size):
+                counts[name] += 1
+                await asyncio.sleep(0.001)
+
+    counts = Counter()
+    counts.tasks = [asyncio.create_task(read_forever(*item)) for item in (("stream", 10**10), ("ranges", RANGE_BYTES))]
+    counts.tasks.append(asyncio.create_task(scheduler.grant_turns()))
+    return counts
+
+
+@run_simulated
+async def test_upload_pauses_streams_but_no_range_only_at_its_start_and_only_until_its_end():
+    async def count_chunks(seconds):
+        counts.clear()
+        await asyncio.sleep(seconds)
+        return counts["stream"], counts["ranges"]
+
+    await asyncio.sleep(10)
+    counts = start_readers(scheduler := SendScheduler())
+    with scheduler.prioritize_upload():
+        assert await count_chunks(UPLOAD_PAUSE_SECONDS - 0.001) == pytest.approx((0, 200), abs=2)
+        assert await count_chunks(1) == pytest.approx((1000, 1000), abs=2)
+    with scheduler.prioritize_upload():
+        assert await count_chunks(0.05) == pytest.approx((0, 50), abs=2)
+    assert await count_chunks(0.05) == pytest.approx((50, 50), abs=2)
+
+
+@run_simulated
+async def test_continuous_short_uploads_pause_streams_for_a_bounded_fraction():
+    counts = start_readers(scheduler := SendScheduler())
+    for index in range(120):
+        if index == 20:  # The initial budget is spent.
+            counts.clear()
+        with scheduler.prioritize_upload():
+            await asyncio.sleep(0.1)
+    assert counts["stream"] == pytest.approx((1 - MAX_PAUSED_FRACTION) * counts["ranges"], rel=0.03)
+
+
+@run_simulated
+async def test_long_upload_keeps_pausing_congested_streams_for_a_bounded_fraction():
+    sender = ModelSender(1e12, rate_limit=100e6)
+    sender.start_clients(SITES[:4], request_count=1, size=10**10, is_range=False)
+    with sender.scheduler.prioritize_upload():
+        assert 75e6 < await sender.measure_rate(8, warm_up_seconds=2) < 95e6

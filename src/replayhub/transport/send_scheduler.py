@@ -19,6 +19,7 @@ from replayhub.store.volume import Chunk
 from replayhub.transfer.events import Priority
 from replayhub.transfer.flow_control import RANGE_BYTES, REFUSAL_SECONDS
 from replayhub.transport.service import Principal, ReadRequest, SegmentSource
+from replayhub.transport.upload_pause import UploadPause
 
 # A client's share of a full link is proportional to its weight. So a false claim gains a bounded share.
 WEIGHTS = {Priority.SAVE: 64, Priority.RESTORATION: 64, Priority.PULL: 4, Priority.PREFETCH: 1, Priority.MOVE: 0.5}
@@ -104,6 +105,7 @@ class SendScheduler:
         self._charged: dict[_Response, None] = {}
         self._charged_bytes: Counter[str] = Counter()  # By client. Between polls, it is an upper bound.
         self._poll_time = -math.inf
+        self._upload_pause = UploadPause()
         self._queued = Signal()
         self._granted = Signal()
 
@@ -124,12 +126,17 @@ class SendScheduler:
             return await source.locate_range(start, stop)
 
         async def read_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
-            sent_bytes = 0
+            # The event loop copies each byte of a stream. A node's ranges cost it little, and so never pause.
+            sent_bytes, is_stream = 0, not request.as_stored or stop - start > TURN_BYTES
             async with contextlib.aclosing(source.read_chunks(start, stop)) as chunks:
                 async for chunk in chunks:
                     sent_bytes += len(chunk)
                     while response.granted_bytes < sent_bytes:
                         await self._wait_for_turn(response, min(TURN_BYTES, stop - start - response.granted_bytes))
+                    if is_stream:
+                        if self.upload_count and self._flows:  # Under congestion, a long upload gets further pauses.
+                            self._upload_pause.start_pause()
+                        await self._upload_pause.wait_for_end()
                     yield chunk
 
         return source._replace(read_chunks=read_chunks, locate_range=locate_range, prepare_range=prepare_range)
@@ -145,10 +152,13 @@ class SendScheduler:
         if not self.upload_count and self._flows:
             self.window_bytes = max(MIN_WINDOW_BYTES, UPLOAD_WINDOW_FACTOR * self.window_bytes)
         self.upload_count += 1
+        self._upload_pause.start_pause()
         try:
             yield
         finally:
             self.upload_count -= 1
+            if not self.upload_count:
+                self._upload_pause.end_pause()
 
     def measure_backlog(self) -> float:
         """Return the bytes that count against the window, as of at most POLL_SECONDS / 2 ago."""
