@@ -1,5 +1,7 @@
 # Scheduling downloads
 
+The [send window](send-window.md) has replaced this rate controller, which last existed at 2c92436.
+
 ## Problem
 
 Admission pools bound how many downloads run, and nothing else. An upload's second copy is then one TCP flow among 200.
