@@ -1,5 +1,6 @@
 """Raises KeyboardInterrupt from a real signal handler."""
 
+import gc
 import signal
 
 
@@ -12,6 +13,7 @@ def run_with_interrupt(function, delay_seconds):
         if frame:
             raise KeyboardInterrupt
 
+    gc.disable()  # A finalizer that the collector runs inside `function` would swallow the interrupt.
     previous_handler = signal.signal(signal.SIGALRM, raise_interrupt)
     previous_timer = signal.setitimer(signal.ITIMER_REAL, delay_seconds)  # That of pytest-timeout.
     try:
@@ -21,4 +23,5 @@ def run_with_interrupt(function, delay_seconds):
     finally:
         signal.setitimer(signal.ITIMER_REAL, *previous_timer)
         signal.signal(signal.SIGALRM, previous_handler)
+        gc.enable()
     return False
