@@ -29,7 +29,8 @@ in a separate SQLite file: a catalog commit changes the disk version that peers 
 The first version asked only the reachable hubs. With 4 hubs, 6 sites and one hub killed, the site of that hub showed 2 MB uploaded
 for 15.1 MB stored, and 11 MB downloaded where its peers had 86 MB. A warning did not make that useful. Mirroring whole tables needs watermarks
 that survive the merging of old rows, and 24 copies. Instead each batch of counts goes once to one peer. A hub's own count and the sum of
-the copies are both lower bounds, so the command takes the higher.
+the copies are both lower bounds, so the command takes the higher. In a second such run, with 8 sites, the dead hub's
+two sites showed 22.9 and 23.0 MB uploaded for 23.3 and 23.5 MB stored.
 
 Segment figures must equal `list` after prunes and upgrades, so they are read from the catalog, in blocks of 16,384 positions whose sums
 stay in memory. A maintained table would avoid the first scan, but needs a migration and a write for each add.
