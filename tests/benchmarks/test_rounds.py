@@ -54,6 +54,17 @@ def test_seed_draws_regions_links_and_bursts_unless_the_topology_has_its_own_see
     assert draw_plan("peak", seed=1, topology_seed=2).sites == plans[2].sites
 
 
+def test_relays_are_the_fastest_sites_of_each_home_hub():
+    plan = create_plan(create_workload("peak", relay_count=12), ["hub"], ["site"], 7400)
+    ports = [port for node in plan.nodes for port in (node.port, node.relay_port) if port]
+    assert len(set(ports)) == len(plan.nodes) + 12
+    for hub in plan.hubs:
+        sites = [site for site in plan.sites if site.home_hub == hub.name]
+        relay_rates = sorted(site.egress_rate for site in sites if site.relay_port)
+        assert abs(len(relay_rates) - 0.3 * len(sites)) < 1
+        assert relay_rates == sorted(site.egress_rate for site in sites)[-len(relay_rates) :]
+
+
 def test_steady_has_requested_rate_and_skew():
     plan = draw_plan(warmup_seconds=0, duration_seconds=36_000)
     round_counts = Counter(entry.agent for entry in plan.rounds).values()

@@ -63,6 +63,16 @@ def test_unusable_relay_listen_prevents_the_start(create_network, is_in_use):
         assert "'relay_listen'" in run_cli("site", "serve", site.config_path, expected_exit_code=1).stderr
 
 
+def test_site_runs_while_it_cannot_write_the_certificate_of_its_relay(create_network):
+    network = create_network(2, 1, relay_count=1)
+    [site] = network.sites
+    (obstacle := site.directory / "relay-tls.key").mkdir()
+    network.start_nodes()
+    wait_until(lambda: "A disk operation failed" in site.log_path.read_text())
+    obstacle.rmdir()
+    wait_until(lambda: site.get_status().relay.address)
+
+
 def test_inventory_refuses_a_relay_at_the_address_of_a_hub():
     inventory = create_local_inventory(2, 1)
     inventory.sites[0].relay_address = inventory.hubs[0].address

@@ -219,6 +219,25 @@ def test_relay_fetches_segments_that_its_own_site_does_not_prefetch():
     run_with_relays(script, site_count=3, relay_count=1, site_2={"prefetch_tasks": ["lung"]})
 
 
+def test_request_starts_a_download_that_the_relay_has_missed():
+    async def script(world):
+        _, site, relay = world.sites
+        site.crash()
+        relay.crash()
+        await world.publish_segment(upload := create_upload(world))
+        await asyncio.sleep(2)
+        relay.start()
+        await asyncio.sleep(10)
+        assert upload.id not in relay.node.cache
+        site.start()
+        await world.wait_until(lambda: site.node and list_relay_names(site))
+        await site.process.start_task(site.node.fetcher.fetch_segment(upload.id))
+        assert get_relayed_fraction(site) > 0.5
+
+    options = {"prefetch_tasks": ["lung"]}
+    run_with_relays(script, site_count=3, relay_count=1, site_1=options, site_2=options)
+
+
 def test_relay_keeps_to_its_rate_limit():
     async def script(world):
         start_time = get_time()

@@ -1,7 +1,9 @@
 """The port on which a relay serves other sites. It is open only while the operator grants a `relay_address`."""
 
 import asyncio
+import contextlib
 import logging
+from pathlib import Path
 
 from replayhub.concurrency import cancel_tasks
 from replayhub.config_files import write_private_file
@@ -40,28 +42,28 @@ class RelayEndpoint:
     def __init__(self, directory: NodeDirectory, listen: str) -> None:
         self._listen = listen
         self._paths = directory.relay_certificate_path, directory.relay_key_path
-        self._write_certificate("localhost")
+        # This only checks the port. It writes no file, because a site must be able to start on a full disk.
+        self._create_endpoint(directory.certificate_path, directory.key_path).close()
+
+    def _create_endpoint(self, certificate_path: Path, key_path: Path) -> Endpoint:
         try:
-            self._endpoint = Endpoint(*parse_address(listen), *self._paths)
+            return Endpoint(*parse_address(self._listen), certificate_path, key_path)
         except ConfigurationError as error:
             raise ConfigurationError(str(error).replace("'listen'", "'relay_listen'")) from error
-
-    def close(self) -> None:
-        self._endpoint.close()
 
     async def serve_while_granted(self, relay: RelayService, metrics: NodeMetrics) -> None:
         """Wait for the operator's grant, and serve until it changes or the certificate is due for renewal."""
         address = await relay.announcer.wait_for_address()
         authority_pem = await asyncio.to_thread(self._write_certificate, parse_address(address)[0])
         application = Application(relay, _RelayMetrics(metrics))
-        async with self._endpoint.serve(application, TLS_THREAD_COUNT):
-            limiter = asyncio.create_task(application.connections.enforce_limits(self._endpoint.port))
-            try:
-                logger.info("The relay is listening on %s, for %s.", self._listen, address)
-                with relay.announcer.announce_listener(address, authority_pem):
-                    await relay.announcer.wait_for_other_address(address, RENEWAL_AGE_SECONDS)
-            finally:
-                await cancel_tasks([limiter])
+        async with contextlib.AsyncExitStack() as stack:
+            endpoint = stack.enter_context(contextlib.closing(self._create_endpoint(*self._paths)))
+            await stack.enter_async_context(endpoint.serve(application, TLS_THREAD_COUNT))
+            limiter = asyncio.create_task(application.connections.enforce_limits(endpoint.port))
+            stack.push_async_callback(cancel_tasks, [limiter])
+            logger.info("The relay is listening on %s, for %s.", self._listen, address)
+            with relay.announcer.announce_listener(address, authority_pem):
+                await relay.announcer.wait_for_other_address(address, RENEWAL_AGE_SECONDS)
 
     @translate_os_errors()
     def _write_certificate(self, host: str) -> str:

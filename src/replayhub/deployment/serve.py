@@ -201,11 +201,8 @@ class _NodeProcess:
             _translate_disk_failures(self._data.path),
             contextlib.closing(self._data),
             contextlib.closing(Endpoint(*parse_address(listen), *tls_paths)) as endpoint,
-            contextlib.ExitStack() as stack,
         ):
-            if relay_listen:
-                relay_endpoint = RelayEndpoint(self._directory, relay_listen)
-                self._relay_endpoint = stack.enter_context(contextlib.closing(relay_endpoint))
+            self._relay_endpoint = RelayEndpoint(self._directory, relay_listen) if relay_listen else None
             uvloop.run(self._serve_until_signal(create_node, endpoint, listen, thread_count))
 
     async def _serve_until_signal(
