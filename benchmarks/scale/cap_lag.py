@@ -2,6 +2,8 @@
 
 import http.client
 import ssl
+import statistics
+import time
 from urllib.parse import urlsplit
 
 from prometheus_client.parser import text_string_to_metric_families
@@ -10,17 +12,21 @@ from benchmarks.scale import history
 from benchmarks.scale.network import (
     Scale,
     create_network,
+    create_site_channel,
     get_status,
     read_peak_megabytes,
     report_duration,
     report_figure,
     require,
+    start_nodes,
     wait_until,
 )
+from benchmarks.scale.upload_probe import time_small_saves
 from replayhub.deployment.local_network import LocalNode
 from replayhub.hub.retention.capacity import EFFICIENT_PRUNE_SIZE, TOLERANCE_FRACTION, compute_limit
 
 RETAINED_FRACTION = 0.998
+START_PHASE_COUNT = 6
 
 
 def read_lag_histogram(hub: LocalNode) -> dict[float, float]:
@@ -64,3 +70,18 @@ def run_scenario(scale: Scale, _duration_seconds: float) -> None:
             report_figure(f"{hub.name}: maximal lag, at most", 1000 * bound_seconds, "ms")
             report_figure(f"{hub.name}: lags over 50 ms, of {sample_count:,.0f}", sample_count - counts[0.05])
             report_figure(f"{hub.name}: peak memory", read_peak_megabytes(hub), "MB")
+
+
+def run_start_scenario(scale: Scale, duration_seconds: float) -> None:
+    """Time saves in consecutive phases, from the start of hubs that must build their usage index."""
+    with create_network(scale) as network:
+        hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
+        for hub in hubs:
+            hub.config_path.write_text(f'storage_cap = "100 GB"\n{hub.config_path.read_text()}')
+        start_nodes(hubs)
+        channel, start_time = create_site_channel(site, hubs[0]), time.monotonic()
+        for number in range(1, START_PHASE_COUNT + 1):
+            end_time = start_time + number * duration_seconds
+            durations = time_small_saves(channel, lambda end_time=end_time: time.monotonic() > end_time)
+            report_figure(f"save p50 until {end_time - start_time:.0f} s", statistics.median(durations) * 1e3, "ms")
+            report_figure("a hub's peak memory", read_peak_megabytes(hubs[0]), "MB")

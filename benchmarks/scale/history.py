@@ -20,6 +20,7 @@ from blake3 import blake3
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.database import Database
+from replayhub.catalog.group_index import GroupIndex
 from replayhub.catalog.records import ORIGIN_BITS, Add, Kind, Run, create_stream_id
 from replayhub.concurrency import cancel_tasks, run_in_thread
 from replayhub.hub.replicas.index import ReplicaIndex
@@ -81,6 +82,9 @@ async def _write_catalog(path: Path, segment_count: int, stream_count: int) -> N
                 numbers = range(start, min(stop, start + BATCH_SIZE))
                 await catalog.merge_runs([Run(stream, start - first + 1, list(map(_encode_add, numbers)))])
         await catalog.id_index.flush_buffer()
+        group_index = GroupIndex(catalog)
+        while group_index.is_behind:
+            await group_index.index_ahead()
 
 
 def build_catalog(cache_directory: Path, segment_count: int, stream_count: int) -> Path:

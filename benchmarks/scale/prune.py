@@ -4,7 +4,6 @@ import dataclasses
 import datetime
 import random
 import time
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -22,13 +21,11 @@ from benchmarks.scale.network import (
     start_nodes,
     wait_until,
 )
-from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown, save_segment
+from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown, time_small_saves
 from benchmarks.scale.wan import Wan, create_wan_inventory
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE
 from replayhub.client.listing import iterate_segments
 from replayhub.hub.retention.capacity import EFFICIENT_PRUNE_SIZE
-from replayhub.segment.encoding import encode_segment
-from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.admin import PruneSegments
 from replayhub.transport.messages.status import ListSegments, SegmentFilter
 
@@ -66,25 +63,14 @@ def run_latency_scenario(scale: Scale, duration_seconds: float) -> None:
             check_lookups(hub, *(map(history.get_segment_id, numbers) for numbers in samples))
 
 
-def _time_saves(channel: BlockingChannel, is_done: Callable[[], bool]) -> list[float]:
-    """Save small segments one at a time. Large ones would measure the process that forwards the packets."""
-    durations = []
-    while not is_done():
-        segment = encode_segment({"payload": np.frombuffer(random.randbytes(1000), "u1")}, "probe")
-        start_time = time.monotonic()
-        save_segment(channel, segment)
-        durations.append(time.monotonic() - start_time)
-    return durations
-
-
 def run_wan_scenario(scale: Scale, duration_seconds: float) -> None:
     """List a few segments, and prune many, with 120 ms between the hubs."""
     pruned_count = min(WAN_PRUNED_COUNT, scale.segment_count // 2)
     with create_network(scale, inventory=create_wan_inventory(scale.hub_count)) as network:
         hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
-        Wan(hubs, round_trip_seconds=0.12)
+        Wan(hubs, round_trip_seconds=0.12)  # Large saves would measure the processes that forward its packets.
         channel, idle_end_time = create_site_channel(site, hubs[0]), time.monotonic() + duration_seconds
-        idle = _time_saves(channel, lambda: time.monotonic() > idle_end_time)
+        idle = time_small_saves(channel, lambda: time.monotonic() > idle_end_time)
         middle_number = scale.segment_count // 2
         for name, segment_filter in {
             "a task without segments": SegmentFilter(tasks=["absent"]),
@@ -97,7 +83,7 @@ def run_wan_scenario(scale: Scale, duration_seconds: float) -> None:
         with ThreadPoolExecutor(1) as pool, report_duration(f"prune of {pruned_count:,} segments"):
             options = f"--hub={hubs[0].name}", f"--until={_format_time(pruned_count)}", f"--expect-count={pruned_count}"
             prune = pool.submit(network.run_command, "prune", "--reason=benchmark", *options)
-            loaded = _time_saves(channel, prune.done)
+            loaded = time_small_saves(channel, prune.done)
         prune.result()
         for name, durations in ("idle", idle), ("during the prune", loaded):
             report_figure(f"save p50, {name}", np.median(durations) * 1e3, "ms")

@@ -4,7 +4,7 @@ import contextlib
 import multiprocessing
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from multiprocessing.connection import Connection
 
 import numpy as np
@@ -27,6 +27,17 @@ def save_segment(channel: BlockingChannel, segment: EncodedSegment) -> str:
     result = channel.put_segment(Upload(segment.id, segment.size), segment.buffers)
     require(result.status == "saved", f"the upload is saved, not {result.status}")
     return segment.id
+
+
+def time_small_saves(channel: BlockingChannel, is_done: Callable[[], bool]) -> list[float]:
+    """Save segments of 1 kB one at a time, and return their durations."""
+    durations = []
+    while not is_done():
+        segment = encode_segment({"payload": np.frombuffer(os.urandom(1000), "u1")}, "probe")
+        start_time = time.monotonic()
+        save_segment(channel, segment)
+        durations.append(time.monotonic() - start_time)
+    return durations
 
 
 def _upload_until_stopped(

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from typing import Any, NoReturn, Protocol, TypeVar
 
 from replayhub.errors import ReplayHubError
@@ -169,3 +169,23 @@ class RateLimiter:
         start = max(now, self._next_start)
         self._next_start = start + unit_count / self._units_per_second
         await asyncio.sleep(start - now)
+
+
+class BackgroundPacer:
+    """Limits the background tasks that share it to half of the event loop's time, together.
+
+    Yielding alone is not enough. A loop that never sleeps keeps the GIL from the threads that write and commit.
+    """
+
+    def __init__(self) -> None:
+        self._resume_time = 0.0
+
+    @contextlib.contextmanager
+    def measure_work(self) -> Iterator[None]:
+        """The context must not contain an await."""
+        start_time = get_time()
+        yield
+        self._resume_time = max(self._resume_time, start_time) + 2 * (get_time() - start_time)
+
+    async def pause(self, min_seconds: float = 0.0) -> None:
+        await asyncio.sleep(max(min_seconds, self._resume_time - get_time()))

@@ -51,6 +51,10 @@ class GroupIndex:
         self._unstored_numbers: set[int] = set()
         catalog.rewrite_listeners.append(self._mark_stale)
 
+    @property
+    def is_behind(self) -> bool:
+        return len(self._catalog.add_positions) - len(self._indexed) >= PAGE_POSITION_COUNT
+
     async def list_segments(self) -> dict[Group, BitMap64]:
         """Return one add of each live segment."""
         groups = await self.list_adds(BitMap64())
@@ -98,20 +102,15 @@ class GroupIndex:
         return candidates, next(listed.iter_equal_or_larger(start_position), None)
 
     async def index_ahead(self) -> None:
-        """Load, extend and store the index before a request needs it, in at most half of the event loop's time."""
+        """Load, extend and store the index before a request needs it."""
         catalog = self._catalog
-        await catalog.changed.wait_until(
-            lambda: (
-                self._stale
-                or self._unstored_numbers
-                or len(catalog.add_positions) - len(self._indexed) >= PAGE_POSITION_COUNT
-            )
-        )
+        await catalog.changed.wait_until(lambda: self._stale or self._unstored_numbers or self.is_behind)
         for _ in range(MAX_UNSTORED_PAGE_COUNT):
-            start_time = get_time()
-            if not self._index_next_page(catalog.add_positions):
+            with catalog.scan_pacer.measure_work():
+                has_more = self._index_next_page(catalog.add_positions)
+            if not has_more:
                 break
-            await asyncio.sleep(get_time() - start_time)
+            await catalog.scan_pacer.pause()
         while self._unstored_numbers:
             self._drop_stale()
             span = BitMap64(get_block_span(number := self._unstored_numbers.pop()))
@@ -119,7 +118,7 @@ class GroupIndex:
             zone_numbers = list_zone_numbers(get_block_span(number))
             time_ranges = {key: self._time_ranges[key] for key in zone_numbers if key in self._time_ranges}
             await self._blocks.write_block(number, Block(groups, self._duplicates & span, time_ranges))
-        if len(catalog.add_positions) - len(self._indexed) < PAGE_POSITION_COUNT:
+        if not self.is_behind:
             await asyncio.sleep(STORE_INTERVAL_SECONDS)
 
     def load_next_block(self) -> bool:

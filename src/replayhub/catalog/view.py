@@ -14,7 +14,7 @@ from replayhub.catalog.id_index import IdIndex
 from replayhub.catalog.records import Add, Dot, Kind, Prune, decode_add, decode_prune, get_kind, get_stored_size
 from replayhub.catalog.settings import Setting, Settings
 from replayhub.catalog.vectors import Heads, VersionVector
-from replayhub.concurrency import Signal
+from replayhub.concurrency import BackgroundPacer, Signal
 from replayhub.errors import SegmentPrunedError, UnavailableError
 from replayhub.names import is_publisher
 
@@ -68,6 +68,7 @@ class CatalogView:
         self.database = database
         self.id_index = IdIndex(database)
         self.changed = Signal()
+        self.scan_pacer = BackgroundPacer()  # For the tasks that read the whole catalog.
         # Returns the position of each imported add by its `replaced_dot`. Only a site indexes them.
         self.find_replacements: Callable[[], dict[Dot, int]] = dict
         self.settings = Settings(initial_settings)

@@ -5,7 +5,6 @@ all of them after its start, after a change of the members or their disks, and p
 A segment with fewer than two replicas has a home without one, so some hub finds it, whatever the cause.
 """
 
-import asyncio
 from collections.abc import Awaitable, Callable
 
 from replayhub.catalog.bitmap import BitMap64
@@ -71,7 +70,7 @@ class Census:
             self._inconclusive = (self._inconclusive - positions) | inconclusive
             self._unchecked -= positions
             self._recent |= inconclusive
-            await asyncio.sleep(PAGE_PAUSE_SECONDS)
+            await self._catalog.scan_pacer.pause(PAGE_PAUSE_SECONDS)
         self._completed_conditions = self._started_conditions
         await links.changed.wait_until(
             lambda: self._get_conditions() != self._started_conditions, POLL_INTERVAL_SECONDS
@@ -98,10 +97,11 @@ class Census:
     async def _check_page(self, positions: list[int]) -> BitMap64:
         """Start the repair of the home segments that lack copies. Return the positions that need another survey."""
         own_name, placement = self._node.name, Placement(self._topology.get_view().weights)
-        adds = self._catalog.read_adds(positions) if positions else {}
-        absent = {add.id: add for add in adds.values() if own_name in placement.select_homes(add.id)}
-        for replica in self._index.get_replicas(absent):
-            del absent[replica.id]
+        with self._catalog.scan_pacer.measure_work():
+            adds = self._catalog.read_adds(positions) if positions else {}
+            absent = {add.id: add for add in adds.values() if own_name in placement.select_homes(add.id)}
+            for replica in self._index.get_replicas(absent):
+                del absent[replica.id]
         if not absent:
             return BitMap64()
         survey = await self._surveyor.survey_hubs(list(absent))

@@ -64,17 +64,21 @@ class UsageIndex:
         async with self._lock:
             while unread := self._catalog.add_positions - self._read_positions:
                 positions = list(itertools.islice(unread, BLOCK_POSITION_COUNT))
-                adds = self._catalog.read_listed_adds(positions)
-                self._raise_sizes(self._catalog.list_duplicated_segments(positions))
-                for position in positions:
-                    self._remove_entry(position)
-                for position, add in adds.items():
-                    self._insert_entry(position, add)
-                self._read_positions.update(positions)
-                self._read_positions.run_optimize()
+                with self._catalog.scan_pacer.measure_work():
+                    self._read_entries(positions)
                 if len(positions) < len(unread):
-                    await asyncio.sleep(0)
+                    await self._catalog.scan_pacer.pause()
             yield Totals(self._segment_count, sum(site.byte_count for site in self.sites.values()))
+
+    def _read_entries(self, positions: list[int]) -> None:
+        adds = self._catalog.read_listed_adds(positions)
+        self._raise_sizes(self._catalog.list_duplicated_segments(positions))
+        for position in positions:
+            self._remove_entry(position)
+        for position, add in adds.items():
+            self._insert_entry(position, add)
+        self._read_positions.update(positions)
+        self._read_positions.run_optimize()
 
     def _raise_sizes(self, segments: list[dict[int, Add]]) -> None:
         """Count the size that every other hub counts, whichever of a segment's adds this one lists."""
