@@ -108,6 +108,5 @@ It also lacks:
    `REFUSAL_SECONDS`, and a header for `wait_seconds`. Then measure the driver at full size. A hub admits 8 downloads for each
    client, and the planner opens up to 16.
 2. **Relays:** pass them in `AddTransfer`, with channels and credentials of their own.
-3. **Range uploads:** routes for a range and for the commit. The planner already pipelines a second copy (`RangeReadable`).
-   Then delete `node/progress.py`, `node/upload_attempt.py` and `upload_hedged`, after porting their tests for slow disks and silent hubs.
+3. **Range uploads** [have landed](range-uploads.md).
 4. **Batches:** a route for several small files. Prefetch must then give the planner its backlog, not three segments at a time.

@@ -24,8 +24,9 @@ class HubDialer:
                 f"The ca_bundle {ca_bundle} has no certificate. Export it in PEM (Base-64) format."
             )
         try:
-            self._clients = {  # By the URL of the proxy.
-                url: create_client(ca_certificate + bundle_pem, url) for url in {None, get_proxy_url(proxy_url)}
+            self._clients = {  # By the URL of the proxy: one for uploads, and one for all else.
+                url: [create_client(ca_certificate + bundle_pem, url) for _ in range(2)]
+                for url in {None, get_proxy_url(proxy_url)}
             }
         except ValueError as error:
             raise ConfigurationError(
@@ -34,7 +35,8 @@ class HubDialer:
 
     def create_channel(self, url: str, token: str | None = None) -> HttpsChannel:
         """Without `token`, the channel uses the node's current one."""
-        return HttpsChannel(self._clients[resolve_proxy_url(url, self._proxy_url)], url, lambda: token or self.token)
+        upload_client, client = self._clients[resolve_proxy_url(url, self._proxy_url)]
+        return HttpsChannel(client, url, lambda: token or self.token, upload_client)
 
     def create_relay_channel(self, url: str, certificate: str, get_ticket: Callable[[], str]) -> HttpsChannel:
         """The channel has a client of its own, so it never sees the node's token, and no hub's channel trusts it."""

@@ -39,7 +39,6 @@ from replayhub.transfer.flow_control import (
     BLOCK_BYTES,
     INITIAL_RANGE_BYTES,
     MAX_ROUTE_BYTES,
-    RANGE_BYTES,
     RETRY_SECONDS,
     Link,
     Route,
@@ -413,7 +412,8 @@ class Planner:
         while blocks and link.has_room(self._now):
             if not route.has_room(self._now) and not self._find_batch(transfer, route):
                 break
-            max_bytes = RANGE_BYTES if transfer.is_small else min(link.get_range_bytes(), route.window_bytes / 3)
+            if not (max_bytes := transfer.get_range_bytes(link, route)):
+                break
             run = select_first_run(blocks, max_bytes)
             self._start_attempt(transfer, route, run)
             blocks ^= run

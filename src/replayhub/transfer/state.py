@@ -10,6 +10,7 @@ from replayhub.transfer.blocks import BLOCKS_PER_RANGE, create_mask, get_first_i
 from replayhub.transfer.events import AddTransfer, Direction, Version
 from replayhub.transfer.flow_control import (
     BLOCK_BYTES,
+    INITIAL_RANGE_BYTES,
     MIN_TIMEOUT_SECONDS,
     RANGE_BYTES,
     TARGET_DELAY_SECONDS,
@@ -22,6 +23,8 @@ from replayhub.transfer.rendezvous import Rendezvous
 SMALL_FILE_BYTES = 512 * 1024  # Up to this size, a file is one range, which may be batched and uses no relay.
 DIVERSION_SECONDS = 0.5  # A younger transfer waits for its preferred peers, which keeps traffic within the region.
 MAX_FAILURE_COUNT = 3  # Successive failures of a hub while the transfer makes no progress.
+# More ranges would all end together, and a hub forwards only bytes in order. Fewer need larger congestion windows.
+UPLOAD_REQUEST_COUNT = 8
 MIN_COMMIT_SECONDS = 2.5  # For a hub that answers, and whose disk keeps up.
 MAX_COMMIT_COUNT = 3  # If this many hubs are slow to commit, the cause is between the hubs.
 SWITCH_FACTOR = 2  # Another version must promise to finish this many times sooner, because estimates are noisy.
@@ -147,6 +150,17 @@ class Transfer:
                 hub.is_suspect = False
             if not hub.is_suspect:
                 return
+
+    def get_range_bytes(self, link: Link, route: Route) -> float:
+        """Return the size of the next range, or 0 if it must wait."""
+        if self.is_small:
+            return RANGE_BYTES
+        max_bytes = min(link.get_range_bytes(), route.window_bytes / 3)
+        if not self.is_upload:
+            return max_bytes
+        if sum(attempt.route is route for attempt in self.attempts.values()) >= UPLOAD_REQUEST_COUNT:
+            return 0
+        return min(max_bytes, max(INITIAL_RANGE_BYTES, self.leader.version.size / UPLOAD_REQUEST_COUNT))
 
     def get_file_timeout_seconds(self, link: Link) -> float:
         """For an upload in one request, whose size was not chosen for this link. Each hedge doubles it."""

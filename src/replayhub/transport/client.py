@@ -161,8 +161,12 @@ class _ResponseTimeout:
 
 
 class HttpsChannel:
-    def __init__(self, client: Client, url: str, get_token: Callable[[], str]) -> None:
+    def __init__(
+        self, client: Client, url: str, get_token: Callable[[], str], upload_client: Client | None = None
+    ) -> None:
+        """`upload_client` keeps the connections whose congestion windows uploads have opened from other requests."""
         self._client = client
+        self._upload_client = upload_client or client
         self._url = url
         self._get_token = get_token
         self._download_meter = LinkMeter()
@@ -243,7 +247,9 @@ class HttpsChannel:
     def _build_request(self, method: str, path: str) -> RequestBuilder:
         with _translate_client_errors(self._url):
             try:
-                builder = self._client.request(method, self._url + RELEASE_PREFIX + path)
+                builder = (self._upload_client if method == "PUT" else self._client).request(
+                    method, self._url + RELEASE_PREFIX + path
+                )
             except ValueError as error:
                 raise UnreachableError(f"{self._url} is not a valid URL: {error}.") from error
             return builder.bearer_auth(self._get_token())
