@@ -277,19 +277,18 @@ class Site(Node):
     def list_sources(self, segment_id: str, /) -> list[HubLink]:
         """The segment's homes back up the best hub. They need no relay, and share a busy hub's load evenly."""
         hubs, homes = self.mirror.rank_hubs(), Placement.from_settings(self.catalog.settings).select_homes(segment_id)
-        add = self.catalog.get_add(segment_id)
         # A hub with a full catalog disk refuses to sync, but still sends segments.
-        fallback_hubs = [link for link in self.links if add and link.is_refusing_sync]
+        fallback_hubs = [link for link in self.links if link.is_refusing_sync and self.catalog.get_add(segment_id)]
         if not hubs:
             return fallback_hubs
         return sorted(hubs, key=lambda link: (link is not hubs[0], link.name not in homes)) + fallback_hubs
 
     def list_standby_names(self, segment_id: str, /) -> frozenset[str]:
-        add, sources = self.catalog.get_add(segment_id), self.list_sources(segment_id)
+        add = self.catalog.get_add(segment_id)
         if add and self.environment.get_wall_time() - add.time < RECENT_SEGMENT_SECONDS:
-            return frozenset(link.name for link in sources if link.is_refusing_sync)
+            return frozenset(link.name for link in self.links if link.is_refusing_sync)
         homes = Placement.from_settings(self.catalog.settings).select_homes(segment_id)
-        return frozenset(link.name for link in sources[1:] if link.name not in homes)
+        return frozenset(link.name for link in self.list_sources(segment_id)[1:] if link.name not in homes)
 
     async def put_segment(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         principal.require_role("hub" if upload.is_replica else "agent")
