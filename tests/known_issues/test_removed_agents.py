@@ -3,6 +3,7 @@
 import pytest
 
 from replayhub.transport.messages.safety import RemoveAgent
+from replayhub.transport.messages.status import GetStatus
 
 UNREPORTED_REMOVAL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K35: only the site's lost disk had the removal"
@@ -22,7 +23,7 @@ def test_removal_outlasts_a_restore(world, is_offline):
     world.site.crash()
     world.network.dropped_pairs.clear()
     world.rebuild_site(world.site.backup)
-    assert [agent.name for agent in world.site.node.get_status().agents] == []
+    assert [agent.name for agent in world.call_node(world.site, GetStatus()).agents] == []
 
 
 @pytest.mark.parametrize(

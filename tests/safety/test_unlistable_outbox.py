@@ -9,6 +9,7 @@ from replayhub.errors import UnavailableError
 from replayhub.store.volume import DiskError
 from replayhub.transport.messages.agent import Flush, GetReceipts
 from replayhub.transport.messages.safety import DiscardOutbox, ListOutbox
+from replayhub.transport.messages.status import GetStatus
 from tests.harness import create_arrays, create_segment, wait_until
 
 
@@ -78,7 +79,7 @@ def test_site_starts_with_an_unlistable_record_directory(world, monkeypatch, dir
         world.network.dropped_pairs.clear()
         site.start()
         world.advance_time(30)
-        assert directory_name in site.node.get_status().outbox_faults.stall_reason
+        assert directory_name in world.call_node(site, GetStatus()).outbox_faults.stall_reason
         assert [segment.id for segment in agent.pull()] == [saved_id]
         for request in (ListOutbox(), Flush("learner"), GetReceipts([saved_id]), DiscardOutbox([queued.segment_id])):
             with pytest.raises(UnavailableError, match="cannot load its outbox"):
@@ -88,4 +89,4 @@ def test_site_starts_with_an_unlistable_record_directory(world, monkeypatch, dir
         assert site.disk.durable.names.keys() == files.keys()
     queued.wait()
     assert not world.hubs[0].node.catalog.get_add(discarded.segment_id)
-    assert directory_name not in (site.node.get_status().outbox_faults.stall_reason or "")
+    assert directory_name not in (world.call_node(site, GetStatus()).outbox_faults.stall_reason or "")

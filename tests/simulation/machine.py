@@ -124,7 +124,7 @@ class Machine:
             self._world.oracle.attach_node(self, node)
             async with node.run():
                 self.node = node
-                if not self.is_hub and node.relay:
+                if getattr(node, "relay", None):
                     node.start_task(repeat_forever(functools.partial(serve_while_granted, node.relay)))
                 await asyncio.Event().wait()
         except* apsw.IOError:
