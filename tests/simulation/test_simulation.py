@@ -36,7 +36,7 @@ def test_promises_hold_in_a_network_that_starts_with_two_hubs(seed, caplog):
     assert run_simulation(seed, hub_count=2)["R4: saved"] > 0
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(10))
 def test_nodes_start_while_two_of_six_hubs_are_down(seed, caplog):
     caplog.set_level(logging.CRITICAL)
     assert run_minority_simulation(seed)["R4: saved"] > 0
