@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from replayhub import AgentFencedError
 from replayhub.transport.messages.agent import Checkpoint, Commit, OpenAgent
-from replayhub.transport.messages.status import MAX_REJECTION_COUNT
+from replayhub.transport.messages.status import MAX_REJECTION_COUNT, GetStatus
 from tests.harness import create_arrays, get_sorted_ids, publish_saved, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
 
@@ -31,7 +31,7 @@ def test_restore_keeps_rejections_within_their_limit(world):
     for segment_id in segment_ids[1::2]:
         agent.reject(segment_id, "after the backup")
     world.rebuild_site(world.site.backup)
-    [status] = world.site.node.get_status().agents
+    [status] = world.call_node(world.site, GetStatus()).agents
     assert status.rejection_count <= MAX_REJECTION_COUNT
 
 
