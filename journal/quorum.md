@@ -139,11 +139,16 @@ Single runs of real processes on loopback, on three saturated cores, so the time
 | Restart, two hubs down | Not run | 2.5 |
 | Rebuild, two hubs down | Over 60 | 2.6 |
 
+A site with two of six hubs down saved and delivered 1.6 s after its restart, and 3.5 s after its rebuild (four saturated cores, single
+runs). With 11 of 24 hubs down, all other hubs and four sites were restarted in turn, and every site saved.
+
 A confirmation at three hubs took 45 ms at the median of 20, and 23 ms with one down. A sync asks every reachable hub twice, so its
 cost still grows with their number. It also waits up to 3 s for a paused hub whose link is not yet down.
 
 Simulator seeds 40 to 139 pass, with 89 confirmations, 56 refused ones, and 200 complete reads that were checked against an earlier
 confirmation. `--minority-down` keeps two of six hubs down while the others crash, are wiped and are rolled back unseen.
+Its seeds 0 to 59 pass, with 55 unproven starts, as do seeds 0 to 199 of the ordinary mode. One early seed learned a segment twice
+under a second add, which is the model's `window_duplicate`; `may_repeat_segment` in the oracle exempts only that.
 
 `check_listings_grow` in `tests/faults/checker.py` exempts a segment only if the node has lost data since it listed it, the listing
 names `absent_hubs`, and no other hub had listed the segment before that loss.
