@@ -45,7 +45,7 @@ and a fault at any stage adds under 1.25 s at 1 Gbit/s.
 | A hub answers a commit every 0.1 s | The commit's timeout cannot tell a frozen hub from a slow second hop. Saves whose commit took 1.4 or 2.1 s were sent again in full. |
 | Answers state the age of the oldest write, and ranges are answered from memory | With answers that waited for the disk, a fresh hub won every race. Six slow disks got 136 MB for each 40. |
 | Uploads have their own connection pool | Polls took the warm connections. The median save of 2.6 MB at MTU 1,500 took 1.05 s instead of 0.46. |
-| Eight ranges at a time, each at most an eighth of the file | 18 ranges ended together, so the second copy began late. With 16, the median was 0.64 s instead of 0.56. |
+| Eight ranges at a time, each at most about a sixth of the file | 18 ranges ended together, so the second copy began late. With 16, the median was 0.64 s instead of 0.56. |
 | Another hub must promise four times the speed, not two | A probe on an idle link measured 2.8 times the rate, and a healthy upload repeated 25% of its bytes. |
 | An upload leaves a hub for its rate only if that hub has had a queue | A recovered hub kept the small window of its probe, and was never used again. |
 | A small upload is itself the probe of a suspect | By design, small files send no probes, so nothing would clear the suspicion. |

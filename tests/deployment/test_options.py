@@ -62,6 +62,13 @@ def test_download_rate_limit_covers_concurrent_downloads(start_network):
     assert time.monotonic() - start_time > 2.5  # 4 s, less an initial burst. A slow machine only adds to it.
 
 
+def test_upload_rate_limit_covers_concurrent_uploads(start_network):
+    writer = start_network(2, 1, site_config={"upload_rate_limit": "1 MB/s"}).open_agent("writer")
+    start_time = time.monotonic()
+    publish_saved(writer, 4, size_bytes=1_000_000)
+    assert time.monotonic() - start_time > 3  # 4 s, less an initial burst. A slow machine only adds to it.
+
+
 def test_join_takes_the_proxy_from_the_environment(silent_proxy, start_network, monkeypatch):
     (listener, proxy_url), network = silent_proxy, start_network(2, 1)
     code = invite_site(network, "st-marys")

@@ -89,7 +89,7 @@ async def test_rate_limit_is_kept_and_used():
     assert site.sent_bytes < 1.04 * SIZE
 
 
-@pytest.mark.parametrize(("size", "reply_seconds", "expected_count"), [(400_000, 0.2, 1), (2_600_000, 0.05, 10)])
+@pytest.mark.parametrize(("size", "reply_seconds", "expected_count"), [(400_000, 0.2, 1), (2_600_000, 0.05, 8)])
 @run_simulated
 async def test_small_file_is_one_request_and_a_quick_hub_needs_no_commit(size, reply_seconds, expected_count):
     site = ModelSite(1000)

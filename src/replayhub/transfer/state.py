@@ -160,7 +160,9 @@ class Transfer:
             return max_bytes
         if sum(attempt.route is route for attempt in self.attempts.values()) >= UPLOAD_REQUEST_COUNT:
             return 0
-        return min(max_bytes, max(INITIAL_RANGE_BYTES, self.leader.version.size / UPLOAD_REQUEST_COUNT))
+        # Alignment splits some ranges, and a file of a few MB should still need only one round trip.
+        share_bytes = self.leader.version.size / (UPLOAD_REQUEST_COUNT - 2) + BLOCK_BYTES
+        return min(max_bytes, max(INITIAL_RANGE_BYTES, share_bytes))
 
     def get_file_timeout_seconds(self, link: Link) -> float:
         """For an upload in one request, whose size was not chosen for this link. Each hedge doubles it."""
