@@ -38,9 +38,11 @@ region by new ones between regions.
 
 ## The product's nodes in simulated time
 
-`tests/simulation/test_relays.py`, with segments and links that stand for 40 MB and 1 Gbit/s. Each figure is one deterministic run.
+`tests/simulation/test_relays.py`, with segments and links that stand for 40 MB and 1 Gbit/s. Runs are deterministic.
 
 - Six segments at once to nine sites, from hubs as slow as a site: 7.6 s without relays, and 4.3 s with four, which sent 51% of the bytes.
+- Four sites, three of them relays, take 1.0 to 1.06 copies of each segment from the hubs (four seeds). With two relays, whose links
+  then need longer than a range may wait, they take 1.4 to 1.6.
 - One of two relays fails. A download of 0.39 s then takes longer by the following, and each of the next three by at most 0.12 s.
 
 | Killed | Lacks the segment | Lies | Stalls, is paused or is unreachable |

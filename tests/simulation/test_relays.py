@@ -87,16 +87,16 @@ def test_promises_hold_under_faults_with_relays(seed, caplog):
 
 @pytest.mark.parametrize("is_compressible", [False, True])
 def test_hubs_send_most_ranges_once_to_a_group_with_relays(is_compressible):
-    """Without relays, they would send four copies."""
+    """Without relays, they would send four copies. Each relay sends one, which its link does within 0.35 s."""
 
     async def script(world):
         for _ in range(5):
             await distribute_segments(world, is_compressible=is_compressible)
         downloaders = [site.node.downloader for site in world.sites[1:]]
         hub_bytes = sum(item.downloaded_bytes - item.relayed_bytes for item in downloaders)
-        assert hub_bytes < 1.5 * world.hubs[0].node.catalog.get_totals().live_bytes
+        assert hub_bytes < 1.3 * world.hubs[0].node.catalog.get_totals().live_bytes
 
-    run_with_relays(script, site_count=5)
+    run_with_relays(script, site_count=5, relay_count=3)
 
 
 def test_relays_shorten_a_burst_that_fills_the_hubs_links():
