@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from replayhub.errors import InvalidRequestError, UnreachableError
 from replayhub.transport import client
 from replayhub.transport.messages.base import Upload
-from tests.harness import create_segment
+from replayhub.transport.messages.safety import DiscardOutbox
+from tests.harness import create_arrays, create_segment, wait_until
 from tests.harness.waiting import TIMEOUT_SECONDS
 
 
@@ -37,3 +38,17 @@ def test_ranges_in_reverse_order_are_saved_and_a_request_ends_at_its_timeout(sta
 
     asyncio.run(send_segment())
     assert len(network.list_holders(segment.id)) == 2
+
+
+def test_discard_ends_an_upload_in_progress(start_network):
+    network = start_network(2, 1, use_proxy=True)
+    network.throttle_links(network.sites, network.hubs, 50_000)
+    segment_id = network.open_agent("writer").publish(create_arrays(40_000_000), "liver").segment_id
+    wait_until(lambda: any(hub.list_temporary_files() for hub in network.hubs))
+
+    result = network.sites[0].channel.call(DiscardOutbox([segment_id]), TIMEOUT_SECONDS)
+    network.heal_links()
+
+    assert (result.discarded_ids, result.needs_prune_ids) == ([segment_id], [segment_id])
+    wait_until(lambda: not any(hub.list_temporary_files() for hub in network.hubs))
+    assert not network.list_holders(segment_id)

@@ -44,6 +44,7 @@ class OutgoingFile:
     decoded_size: int
     incoming: IncomingSegment | None = None  # The transfer that `read_chunks` follows, if the file is still arriving.
     prepare_hub: Callable[[HubLink], Awaitable[None]] = _prepare_nothing  # No byte goes to a hub before it returns.
+    check_allowed: Callable[[], None] = lambda: None  # Called before each range. Its error ends the upload.
 
     @property
     def decoding_seconds(self) -> float:
@@ -185,6 +186,8 @@ class RangeUploader:
                 await state.file.prepare_hub(receiver.link)
                 receiver.is_prepared = True
         data = await _read_range(state.file.read_chunks, part.start, part.stop)
+        if data:  # A commit sends no byte, and a hub stores a complete file without it.
+            state.file.check_allowed()
         local_seconds = get_time() - start_time
         receiver.silence_start_time = min(receiver.silence_start_time, get_time())
         event: events.Event

@@ -80,12 +80,15 @@ class Egress:
             return str(error)
         return self._hold_reasons.get(segment_id) if segment_id in self.held_ids else None
 
-    def record_transmission(self, segment_id: str) -> None:
-        """Call before the first byte of each attempt."""
+    def check_not_discarded(self, segment_id: str) -> None:
         if self._outbox.is_blocked(segment_id):
             raise ConflictError(BLOCKED_REASON)
         if segment_id in self._discarded_ids and segment_id not in self._outbox.entries:
             raise ConflictError("It was discarded.")
+
+    def record_transmission(self, segment_id: str) -> None:
+        """Call before the first byte of each attempt."""
+        self.check_not_discarded(segment_id)
         self._discarded_ids.discard(segment_id)
         if self._node.catalog.get_add(segment_id) is None:
             self._sent_ids.add(segment_id)

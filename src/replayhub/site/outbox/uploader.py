@@ -230,6 +230,7 @@ class Uploader:
         read_chunks: ChunkReader,
         before_attempt: Callable[[], None] = lambda: None,
         incoming: IncomingSegment | None = None,
+        before_range: Callable[[], None] = lambda: None,
     ) -> SaveTimings:
         """Compress a segment once, for all hubs, and upload its stored file. `read_chunks` may follow `incoming`."""
 
@@ -251,7 +252,15 @@ class Uploader:
             stored_upload = msgspec.structs.replace(upload, size=size)
             incoming = incoming if size == upload.size else None
             hub_name, result = await uploader.upload_file(
-                OutgoingFile(stored_upload, read_stored_file, self._list_hubs, upload.size, incoming, record_attempt)
+                OutgoingFile(
+                    stored_upload,
+                    read_stored_file,
+                    self._list_hubs,
+                    upload.size,
+                    incoming,
+                    record_attempt,
+                    before_range,
+                )
             )
         return SaveTimings(
             tuple(filter(None, (hub_name, result.second_hub))),
@@ -269,7 +278,11 @@ class Uploader:
         self._start_times[upload.id] = get_time()
         try:
             self.recent_saves[upload.id] = await self.send_segment(
-                upload, read_chunks, lambda: self._egress.record_transmission(upload.id), incoming
+                upload,
+                read_chunks,
+                lambda: self._egress.record_transmission(upload.id),
+                incoming,
+                lambda: self._egress.check_not_discarded(upload.id),
             )
         finally:
             del self._start_times[upload.id]
