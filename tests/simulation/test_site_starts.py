@@ -10,6 +10,7 @@ from replayhub.errors import InvalidRequestError
 from replayhub.hub.quorum.site_starts import MAX_EPOCH_STEP
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.site.recovery.procedure import SiteRecovery
+from replayhub.site.recovery.seal import Seal
 from replayhub.transport.messages.agent import OpenAgent, Pull
 from replayhub.transport.messages.quorum import ConfirmSiteEpoch
 from replayhub.transport.messages.safety import DiscardOutbox
@@ -76,6 +77,28 @@ def test_site_saves_and_delivers_while_two_hubs_are_down(hub_count, fault):
         assert await pull_flags(world, "b") == {first_id: True, second_id: False}
 
     run_script(script, hub_count=hub_count, site_count=1)
+
+
+def test_crash_during_a_start_causes_no_recovery():
+    async def script(world):
+        site = world.sites[0]
+        await stop_hubs(world, world.hubs[-2:])
+        site.crash()
+        for is_commit_lost in (False, True, False):
+            site.take_backup()
+            has_committed = asyncio.Event()
+            with mock.patch.object(Seal, "record_commit", side_effect=has_committed.set):
+                site.start()
+                await has_committed.wait()
+                site.crash()
+            if is_commit_lost:
+                site.replace_disk(site.backup)
+                site.disk.is_stale = False
+        await restart_site(site, "crash")
+        segment_id = await publish_segment(world)
+        assert await pull_flags(world, "a") == {segment_id: False}
+
+    run_script(script, hub_count=6, site_count=1)
 
 
 def test_new_site_flags_nothing_while_two_hubs_are_down():

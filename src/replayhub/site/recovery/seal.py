@@ -15,17 +15,22 @@ from replayhub.transport.messages.sync import DiskVersion
 
 class Seal:
     def __init__(self, file: VolatileFile | None, disk: DiskIdentity, is_ready: Callable[[], bool]) -> None:
-        self._version: DiskVersion | None = None  # In shared memory, at this start.
+        self._versions: list[DiskVersion] = []  # In shared memory, at this start.
         self._file = file
         self._disk = disk
         self._is_ready = is_ready
         with contextlib.suppress(msgspec.DecodeError):
-            self._version = msgspec.json.decode(file.read_bytes() if file else b"", type=DiskVersion)
-        self._is_intact = self._version is not None and disk.continues_version(self._version)
+            self._versions = msgspec.json.decode(file.read_bytes() if file else b"", type=list[DiskVersion])
+        previous = next(filter(disk.continues_version, self._versions), None)
+        self._is_intact = previous is not None
+        if file and previous:
+            # A crash may precede or follow the commit that records this start. Until that commit has replaced these
+            # versions, the process has answered nobody, so either one proves the disk.
+            file.write_bytes(msgspec.json.encode([previous, disk.get_version()]))
 
     def proves_disk(self, hub_seals: Iterable[DiskVersion]) -> bool:
         """The caller must rule out later processes. A seal in shared memory that does not match reveals one."""
-        return self._is_intact if self._version else any(map(self._disk.continues_version, hub_seals))
+        return self._is_intact if self._versions else any(map(self._disk.continues_version, hub_seals))
 
     def create_seal(self) -> DiskVersion | None:
         """A disk that is neither sealed nor checked gets no seal."""
@@ -34,4 +39,4 @@ class Seal:
     def record_commit(self) -> None:
         """Call after each commit, before its response."""
         if self._file and (version := self.create_seal()):
-            self._file.write_bytes(msgspec.json.encode(version))
+            self._file.write_bytes(msgspec.json.encode([version]))
