@@ -1,6 +1,7 @@
 """The choice of hubs for a download, in simulated time."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
@@ -8,8 +9,12 @@ from replayhub.concurrency import RateLimiter, get_time
 from replayhub.node.placement import Placement
 from replayhub.site.site import RECENT_SEGMENT_SECONDS
 from replayhub.transfer.flow_control import BLOCK_BYTES
-from tests.harness.scripted_world import list_segment_ids, run_script
+from replayhub.transfer.state import SMALL_FILE_BYTES
+from replayhub.transport.messages.base import Upload
+from tests.harness.scripted_world import ScriptedWorld, list_segment_ids, run_script
+from tests.harness.stored_files import create_transitions, serialize_arrays
 from tests.simulation.test_transfers import SIZE, FakeHub, FakeSite, run_simulated
+from tests.simulation.world import run_simulation
 
 
 def create_site(*megabytes_per_second):
@@ -78,3 +83,19 @@ def test_site_diverts_a_recent_segment_to_any_hub_and_an_old_one_only_to_its_hom
         assert set(names) - site.list_standby_names(upload.id) == {names[0], *homes}
 
     run_script(script, hub_count=5)
+
+
+def test_site_downloads_each_byte_of_a_compressed_file_once():
+    async def script(world):
+        for machine in world.sites:
+            options = world.site_options[machine.name]
+            world.site_options[machine.name] = replace(options, cache_bytes=10**8, outbox_bytes=10**8)
+        await world.start_machines()
+        segment_id, data = serialize_arrays(create_transitions(8_000_000))
+        world.oracle.payloads[segment_id], site = data, world.sites[1].node
+        await world.publish_segment(Upload(segment_id, len(data), "producer"))
+        await world.wait_until(lambda: site.cache.is_ready(segment_id))
+        stored_size = site.catalog.get_add(segment_id).stored_size
+        assert SMALL_FILE_BYTES < site.get_status().downloaded_bytes == stored_size < len(data) / 5
+
+    run_simulation(0, script, ScriptedWorld, hub_count=3, site_count=2, storage_cap=None, block_bytes=None)

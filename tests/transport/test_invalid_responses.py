@@ -157,13 +157,13 @@ async def test_first_request_to_a_stalled_peer_ends_at_its_timeout(tmp_path):
         await reader.read()
 
     readers = []
-    async with run_mock_server(tmp_path, read_until_closed) as kit:
-        channel = HttpsChannel(create_client(kit.ca_certificate), kit.get_site_url(), lambda: kit.token)
-        with pytest.raises(UnreachableError):
-            await channel.call(GetStatus(), 1)
-        async with asyncio.timeout(TIMEOUT_SECONDS):
-            while not all(reader.at_eof() for reader in readers):
-                await asyncio.sleep(0.05)
+    async with run_mock_server(tmp_path, read_until_closed) as kit, asyncio.timeout(TIMEOUT_SECONDS):
+        while not readers:  # On a busy host, the timeout can precede the connection.
+            channel = HttpsChannel(create_client(kit.ca_certificate), kit.get_site_url(), lambda: kit.token)
+            with pytest.raises(UnreachableError):
+                await channel.call(GetStatus(), 1)
+        while not all(reader.at_eof() for reader in readers):
+            await asyncio.sleep(0.05)
 
 
 @run_async
