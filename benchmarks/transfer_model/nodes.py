@@ -38,6 +38,7 @@ class Exchange:
     open_ids: set
     is_closed: bool = False
     is_sending: bool = False
+    arrival_time: float = 0.0
     wait_seconds: float = 0.0
 
     @property
@@ -250,7 +251,7 @@ class Node(Host):
             exchange.finish(Failure.BUSY)
 
     def _queue_response(self, exchange, start_time):
-        exchange.wait_seconds = self.clock.now - start_time
+        exchange.arrival_time = start_time
         priority = HUB_FILL if exchange.client.is_hub else RELAY_FILL if exchange.request.is_relay_fill else DOWNLOAD
         if not self._send_queue:
             self.clock.call_at(max(self.clock.now, self._send_time), self._send_next_response)
@@ -262,7 +263,7 @@ class Node(Host):
         """An ideal pacer: it knows the link's rate, and leaves room for this node's uploads."""
         priority, self._turns[priority], _, exchange = heapq.heappop(self._send_queue)
         if not exchange.is_closed:
-            exchange.is_sending = True
+            exchange.is_sending, exchange.wait_seconds = True, self.clock.now - exchange.arrival_time
             self._charge_pacer(exchange.byte_count)
             send_bytes(self.clock, exchange, self, exchange.client, exchange.byte_count, exchange.finish)
         if self._send_queue:

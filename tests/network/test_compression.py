@@ -164,11 +164,13 @@ def test_download_restarts_at_a_hub_with_another_stored_file(start_network, othe
         hub.get_segment_path(segment_id).write_bytes(content)
     network.wait_until_listed([segment_id])
     network.throttle_links([site], [first_hub], 600_000)
+    network.partition_nodes([site], [other_hub], one_way=True, silent=True)  # Else its short file may win a race.
 
     with contextlib.closing(start_request(site.channel, "GET", f"/v1/segments/{segment_id}")) as connection:
         # The shorter file ends before the offset at which the download would resume.
         wait_until(lambda: site.get_status().downloaded_bytes > 100_000)
         network.partition_nodes([site], [first_hub])
+        network.proxy.configure_link(site.name, other_hub.name)
         assert connection.getresponse().read() == data
 
     assert site.get_status().downloaded_bytes > len(contents[1])

@@ -49,6 +49,13 @@ async def test_backlog_moves_to_the_fastest_alternative():
 
 
 @run_simulated
+async def test_backlog_uses_two_equally_slow_paths_together():
+    site = create_site(5, 5)
+    await download_segments(site, 20, concurrency=3)
+    assert get_time() == pytest.approx(20 * SIZE / 10e6, rel=0.2)
+
+
+@run_simulated
 async def test_standby_hub_gets_ranges_only_when_the_others_fail():
     site = create_site(10, 100)
     site.standby_names = frozenset(["hub-1"])

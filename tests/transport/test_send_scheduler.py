@@ -90,7 +90,7 @@ async def test_range_is_refused_in_time_and_without_a_charge_but_another_request
 
 @pytest.mark.parametrize("fill_seconds", [0.2, 0.4])
 @run_simulated
-async def test_wait_for_the_bytes_is_reported_without_the_wait_for_the_turn_and_counts_toward_the_refusal(fill_seconds):
+async def test_wait_for_the_bytes_is_reported_with_the_wait_for_the_turn_and_counts_toward_the_refusal(fill_seconds):
     async def prepare_range(_start, _stop):
         await asyncio.sleep(fill_seconds)
 
@@ -102,7 +102,7 @@ async def test_wait_for_the_bytes_is_reported_without_the_wait_for_the_turn_and_
     task = asyncio.create_task(scheduler.grant_turns())
     await open_source().prepare_range(0, 300)
     if fill_seconds < REFUSAL_SECONDS:
-        assert await open_source(prepare_range=prepare_range).prepare_range(0, 1) == pytest.approx(fill_seconds)
+        assert await open_source(prepare_range=prepare_range).prepare_range(0, 1) == pytest.approx(0.29, abs=0.005)
         assert get_time() - start_time == pytest.approx(0.29, abs=0.005)
     else:
         with pytest.raises(BusyError):

@@ -64,6 +64,8 @@ from replayhub.node.window_control import WindowController
 from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.cache import SegmentCache
 from replayhub.store.volume import Chunk
+from replayhub.transfer.events import Direction
+from replayhub.transfer.flow_control import LONG_TARGET_DELAY_SECONDS
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import access, admin, batch, quorum, recovery, replication, safety, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
@@ -100,6 +102,8 @@ class Hub(Node):
     def __init__(self, environment: Environment, options: HubOptions) -> None:
         super().__init__(environment, options.name, options.initial_settings)
         self.options = options
+        self.downloader.planner.links[Direction.DOWNLOAD].set_target(LONG_TARGET_DELAY_SECONDS)
+        self.range_uploader.has_competing_traffic = lambda: True
         self._catalog_stall: str | None = None
         self.authenticator = Authenticator(
             self.catalog.settings, environment.get_wall_time, accept_expired_tokens=options.accept_expired_tokens

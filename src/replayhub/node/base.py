@@ -83,6 +83,7 @@ class Node(abc.ABC):
         self.decoding_pool = AdmissionPool("decoded downloads", environment.random, slot_count=8, client_slot_count=4)
         self.range_uploader = RangeUploader(self.name, environment.create_nonce, self.start_task)
         self.downloader = RangeDownloader(self.name, self.list_sources, self.list_standby_names, self.start_task)
+        self.range_uploader.has_competing_traffic = lambda: bool(self.downloader.planner.attempts)
         self.fetcher = SegmentFetcher(self.catalog, self.cache, self.downloader, self.start_task)
         self._prune_cleanup = PruneCleanup(self.catalog, self.cache, self.durable_files)
         self._task_group: asyncio.TaskGroup | None = None

@@ -36,6 +36,7 @@ logger = logging.getLogger(__name__)
 CHECK_INTERVAL_SECONDS = 0.05
 WHOLE_FILE_SECONDS = 600.0  # After a proxy has ignored `Range`, downloads request whole files for this long.
 WHOLE_FILE_PASS_COUNT = 2
+MAX_PAUSED_WINDOW_BYTES = 4 * 1024 * 1024  # That of a link of 160 Mbit/s.
 
 
 class _RangeIgnoredError(Exception):
@@ -111,7 +112,7 @@ class RangeDownloader:
         self._start_task = start_task
         self._range_owners: dict[int, SegmentDownload] = {}
         self._whole_file_end_time = -math.inf
-        self._range_hub_names: set[str] = set()
+        self._has_received_range = False
         self._first_range_locks = KeyedLock()
 
     def set_rate_limit(self, bytes_per_second: float) -> None:
@@ -172,7 +173,7 @@ class RangeDownloader:
         )
         async with contextlib.AsyncExitStack() as resources:
             try:
-                self._driver.submit_events(transfer, events.SetPaused(download, download.is_suspended))
+                self._driver.submit_events(transfer, events.SetPaused(download, self._should_pause(download)))
                 await self._execute_steps(download, resources)
             finally:
                 download.incoming, download.accepted_bytes, tasks = None, 0, list(download.range_tasks.values())
@@ -202,10 +203,14 @@ class RangeDownloader:
                 case events.EndTransfer(), _:
                     raise select_error(list(download.errors.values()))
 
+    def _should_pause(self, download: SegmentDownload) -> bool:
+        """On a fast link, the window's queue is short, and an upload is slow for another reason."""
+        return self.planner.links[Direction.DOWNLOAD].window_bytes < MAX_PAUSED_WINDOW_BYTES and download.is_suspended
+
     async def _wait_for_step(self, download: SegmentDownload) -> tuple[events.Instruction, bytes] | Exception:
         while True:
             transfer = self.planner.transfers.get(download)
-            if transfer and transfer.is_paused != download.is_suspended:
+            if transfer and transfer.is_paused != self._should_pause(download):
                 self._driver.submit_events(events.SetPaused(download, not transfer.is_paused))
             if download.steps:
                 return download.steps.popleft()
@@ -325,12 +330,12 @@ class RangeDownloader:
     async def _open_range(
         self, download: SegmentDownload, link: HubLink, request: events.SendRequest, part: events.Range
     ) -> AsyncIterator[Download]:
-        """Until a hub has answered with a part of a file, it gets one request at a time, which may fetch all of it."""
+        """Until a part of a file has arrived, each hub gets one request at a time, which may fetch all of it."""
         async with contextlib.AsyncExitStack() as stack:
             async with contextlib.AsyncExitStack() as turn:
-                if link.name not in self._range_hub_names and part.stop - part.start < download.size:
+                if not self._has_received_range and part.stop - part.start < download.size:
                     await turn.enter_async_context(self._first_range_locks.hold(link.name))
-                    if link.name in self._range_hub_names:
+                    if self._has_received_range:
                         await turn.aclose()
                     elif get_time() < self._whole_file_end_time:
                         raise _RangeIgnoredError
@@ -340,10 +345,10 @@ class RangeDownloader:
                 response = await stack.enter_async_context(opening)
                 if response.is_range_ignored:
                     self._whole_file_end_time = get_time() + WHOLE_FILE_SECONDS
-                    self._range_hub_names.clear()
+                    self._has_received_range = False
                     raise _RangeIgnoredError
                 if part.stop - part.start < response.size:
-                    self._range_hub_names.add(link.name)
+                    self._has_received_range = True
             yield response
 
     async def _receive_range(

@@ -19,7 +19,7 @@ from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
 from replayhub.transfer.events import Direction, Failure, Priority
-from replayhub.transfer.flow_control import BLOCK_BYTES
+from replayhub.transfer.flow_control import BLOCK_BYTES, LONG_TARGET_DELAY_SECONDS, TARGET_DELAY_SECONDS
 from replayhub.transfer.state import SMALL_FILE_BYTES
 from replayhub.transport.messages.base import MAX_SLOW_HUB_COUNT, Upload, UploadResult
 from replayhub.transport.messages.replication import AbortUpload
@@ -84,6 +84,7 @@ class _Upload:
 class RangeUploader:
     def __init__(self, node_name: str, create_nonce: Callable[[], int], start_task: TaskStarter) -> None:
         self.driver = TransferDriver(node_name, self._execute_instruction)
+        self.has_competing_traffic: Callable[[], bool] = lambda: False
         self._create_nonce = create_nonce
         self._start_task = start_task
         self._range_tasks: dict[int, asyncio.Task[None]] = {}
@@ -97,6 +98,8 @@ class RangeUploader:
     async def upload_file(self, file: OutgoingFile) -> tuple[str, UploadResult]:
         """Return the first hub that has committed the file, and its answer."""
         state, upload = _Upload(file, get_time()), file.upload
+        target_seconds = LONG_TARGET_DELAY_SECONDS if self.has_competing_traffic() else TARGET_DELAY_SECONDS
+        self.driver.planner.links[Direction.UPLOAD].set_target(target_seconds)
         transfer = events.AddTransfer(
             state,
             upload.id,

@@ -28,6 +28,7 @@ MIN_QUEUE_SECONDS = 0.02  # What the smallest window holds beyond a round trip.
 # A relay's full downlink delays probes and acknowledgements alike. And it refuses ranges during its own saves.
 RELAY_QUEUE_SECONDS = 0.12
 LONG_QUEUE_SECONDS = 0.1  # Beyond the smallest window's queue, it shows that the link has become slower.
+MAX_STALL_SECONDS = 1.5  # A shorter delay may be a stall of this host, so the measured rates still count.
 INCREASE_FACTOR = 1.4  # With no delay. It falls to 1 at the target.
 DECREASE_FACTOR = 0.88
 
@@ -46,6 +47,7 @@ class WindowController:
         self._deliveries: deque[tuple[float, float]] = deque(maxlen=AVERAGED_INTERVAL_COUNT)  # Bytes and seconds.
         self._rates: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._last_delay_seconds = 0.0
+        self._short_queue_time = 0.0
 
     async def adjust_window(self) -> None:
         """Wait until responses have a backlog, measure one interval, and set the window of the next."""
@@ -62,7 +64,9 @@ class WindowController:
         # One late reply is jitter. A queue delays two in succession.
         queue_seconds, self._last_delay_seconds = min(delay_seconds, self._last_delay_seconds), delay_seconds
         window_bytes = scheduler.window_bytes
-        if queue_seconds > self._min_queue_seconds + LONG_QUEUE_SECONDS:
+        if queue_seconds <= self._min_queue_seconds + LONG_QUEUE_SECONDS:
+            self._short_queue_time = get_time()
+        if get_time() > self._short_queue_time + MAX_STALL_SECONDS:
             window_bytes *= DECREASE_FACTOR * LONG_QUEUE_SECONDS / queue_seconds
             self._rates.clear()
         elif queue_seconds > target_seconds:

@@ -103,7 +103,7 @@ class RangeCompleted:
 
     range_id: int
     version: Version | None = None  # Required for a download.
-    wait_seconds: float = 0.0  # The time for which the peer waited for these bytes itself, or committed them.
+    wait_seconds: float = 0.0  # How long the range waited at the peer: for its bytes, its turn or its commit.
     is_committed: bool = False  # This range completed an upload, and its answer makes a commit unnecessary.
     disk_seconds: float = 0.0  # How long a write has been waiting for the disk of an upload's receiver.
 

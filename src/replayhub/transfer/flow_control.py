@@ -1,7 +1,10 @@
 """Bounds the outstanding bytes of one direction of a node's link, and of its route to each peer.
 
 Both windows follow the *delay* of completed ranges: their duration, without the round trip and without the time for
-which the peer waited for the bytes. A failed, cancelled or overdue range is no sample.
+which the range waited at the peer. A failed, cancelled or overdue range is no sample.
+
+A wait at the peer lowers only the number of requests. If it made ranges smaller, a busy hub would get more requests for
+the same bytes, and become busier (journal/full-size-transfers.md).
 """
 
 import math
@@ -15,12 +18,16 @@ MAX_REQUEST_COUNT = 16  # For each route. Beyond it, small files accumulate into
 MAX_ROUTE_BYTES = MAX_REQUEST_COUNT * RANGE_BYTES
 MAX_LINK_BYTES = 2 * MAX_ROUTE_BYTES  # Bounds the memory for received ranges.
 TARGET_DELAY_SECONDS = 0.2  # The queue that an urgent range may find. A window holds this much of the measured rate.
+# The target while requests or answers queue behind other traffic: at a hub, and for uploads beside downloads. Even a
+# tiny range then takes 0.25 s, so the usual target would empty the window.
+LONG_TARGET_DELAY_SECONDS = 0.6
 MIN_TIMEOUT_SECONDS = 0.5  # With the repetition of the range, a fault then adds less than 1 s.
 REFUSAL_SECONDS = 0.35  # A sender should refuse a range that it cannot start by then, before the timeout repeats it.
 TIMEOUT_FACTOR = 2.5  # Applies on links so slow that even the smallest window exceeds TARGET_DELAY_SECONDS.
+PEAK_FACTOR = 1.3  # Under load, delays have a long tail, and each lost race closes connections.
 RETRY_SECONDS = 0.25  # The pause after a failure, and the first interval between probes.
 SLOW_START_FACTOR = 3
-REFUSAL_FACTOR = 0.7  # The multiplicative decrease of CUBIC.
+TARGET_WAIT_SECONDS = 0.15  # A queue at the peer that keeps its link full, and rarely ends in a refusal.
 MAX_PROBE_INTERVAL_SECONDS = 60.0  # Probes then repeat under 0.5% of the bytes on a busy link.
 
 
@@ -29,12 +36,15 @@ class Route:
     """One direction between this node and one peer. `window_bytes` is proportional to its measured rate."""
 
     peer: str
+    target_seconds: float = TARGET_DELAY_SECONDS
     round_trip_seconds: float = 0.0
     # Only a sample lowers it. The link's window provides the slow start.
     window_bytes: float = field(default_factory=lambda: MAX_ROUTE_BYTES)
     slow_start_bytes: float = math.inf  # A probe fits into a shaper's burst, so its rate is trusted only gradually.
     outstanding_bytes: int = 0
     request_count: int = 0
+    request_limit: float = MAX_REQUEST_COUNT
+    wait_seconds: float = 0.0  # The longest recent wait at the peer.
     is_measured: bool = False
     is_saturated: bool = False  # The latest sample found a queue, so the window is more than a lower bound.
     is_suspect: bool = False  # It failed or lost a race. It gets only probes, unless a transfer has no other peer.
@@ -44,14 +54,23 @@ class Route:
     progress_time: float = -math.inf  # Of the latest sample.
     penalty_end_time: float = -math.inf  # A relay that sent damaged bytes stays suspect until then.
 
-    def has_room(self, now: float) -> bool:
-        is_open = self.outstanding_bytes < min(self.window_bytes, self.slow_start_bytes)
-        return is_open and self.request_count < MAX_REQUEST_COUNT and now >= self.retry_time
+    @property
+    def bytes_per_second(self) -> float:
+        return self.window_bytes / self.target_seconds
 
-    def record_sample(self, now: float, outstanding_bytes: int, delay_seconds: float) -> None:
-        """By Little's law, the rate is `outstanding_bytes` / `delay_seconds`. A short delay gives a lower bound."""
-        estimate = outstanding_bytes * TARGET_DELAY_SECONDS / delay_seconds
-        self.is_saturated = self.is_measured and delay_seconds >= TARGET_DELAY_SECONDS / 2
+    def has_room(self, now: float, *, is_relay_fill: bool = False) -> bool:
+        """A hub serves a relay's own ranges first, so the waits of others do not limit them."""
+        request_limit = MAX_REQUEST_COUNT if is_relay_fill else self.request_limit
+        is_open = self.outstanding_bytes < min(self.window_bytes, self.slow_start_bytes)
+        return is_open and self.request_count + 1 <= request_limit and now >= self.retry_time
+
+    def record_sample(self, now: float, outstanding_bytes: int, delay_seconds: float, *, is_shared: bool) -> None:
+        """By Little's law, the rate is `outstanding_bytes` / `delay_seconds`.
+
+        That is only a lower bound if the delay is short, or `is_shared` with the other routes.
+        """
+        estimate = outstanding_bytes * self.target_seconds / delay_seconds
+        self.is_saturated = self.is_measured and delay_seconds >= self.target_seconds / 2 and not is_shared
         if self.is_measured and not self.is_saturated:
             estimate = max(estimate, self.window_bytes)
         elif self.is_measured:
@@ -62,9 +81,17 @@ class Route:
         if not self.is_suspect:
             self.probe_time = now + MAX_PROBE_INTERVAL_SECONDS
 
-    def record_refusal(self, now: float, outstanding_bytes: int) -> None:
-        self.window_bytes = max(BLOCK_BYTES, min(self.window_bytes, outstanding_bytes * REFUSAL_FACTOR))
-        self.is_measured = True
+    def record_wait(self, wait_seconds: float) -> None:
+        """Add up to one request after a short wait, and remove up to one after a long one."""
+        change = max(-1.0, 1 - wait_seconds / TARGET_WAIT_SECONDS)
+        step = change / 2 if wait_seconds > TARGET_WAIT_SECONDS / 4 else change
+        self.request_limit = min(MAX_REQUEST_COUNT, max(1.0, self.request_limit + step))
+        self.wait_seconds = min(REFUSAL_SECONDS, max(wait_seconds, 0.8 * self.wait_seconds))
+
+    def record_refusal(self, now: float) -> None:
+        """A refused request is not replaced."""
+        self.request_limit = max(1.0, min(self.request_limit, self.request_count))
+        self.wait_seconds = REFUSAL_SECONDS
         if not self.request_count:
             self.retry_time = now + RETRY_SECONDS
 
@@ -88,17 +115,26 @@ class Link:
     """One direction of this node's link. `rate_limit` is in bytes per second."""
 
     rate_limit: float = math.inf
+    target_seconds: float = TARGET_DELAY_SECONDS
     window_bytes: float = field(default_factory=lambda: MIN_REQUEST_COUNT * INITIAL_RANGE_BYTES)
     outstanding_bytes: int = 0
     delay_seconds: float = 0.0  # A moving average over all routes.
-    commit_seconds: float = 0.0  # A moving average too.
+    peak_delay_seconds: float = 0.0  # The longest recent one.
+    commit_seconds: float = 0.0  # A moving average.
     send_time: float = -math.inf  # The earliest time at which `rate_limit` allows a request.
     routes: dict[str, Route] = field(default_factory=dict)
 
     def get_route(self, peer: str, round_trip_seconds: float) -> Route:
-        route = self.routes.setdefault(peer, Route(peer))
+        route = self.routes.setdefault(peer, Route(peer, self.target_seconds))
         route.round_trip_seconds = round_trip_seconds
         return route
+
+    def set_target(self, seconds: float) -> None:
+        """Keep the routes' measured rates. The link's own window follows within a few samples."""
+        for route in self.routes.values():
+            route.window_bytes = min(MAX_ROUTE_BYTES, max(BLOCK_BYTES, route.bytes_per_second * seconds))
+            route.target_seconds = seconds
+        self.target_seconds = seconds
 
     def has_room(self, now: float) -> bool:
         return self.outstanding_bytes < self.window_bytes and now >= self.send_time
@@ -107,14 +143,24 @@ class Link:
     def is_at_min_window(self) -> bool:
         return self.window_bytes <= MIN_REQUEST_COUNT * BLOCK_BYTES
 
+    def is_cause_of_delay(self, route_bytes: int, link_bytes: int, delay_seconds: float) -> bool:
+        """Return whether a range met a full window, mostly of other routes, and took no longer than theirs."""
+        is_full = link_bytes >= max(2 * route_bytes, 0.75 * self.window_bytes)
+        return is_full and delay_seconds < 1.5 * self.delay_seconds
+
     def reset_window(self) -> None:
         self.window_bytes = MIN_REQUEST_COUNT * BLOCK_BYTES
 
-    def get_range_bytes(self) -> float:
-        return min(RANGE_BYTES, self.window_bytes / MIN_REQUEST_COUNT, self.rate_limit * TARGET_DELAY_SECONDS)
+    def get_range_bytes(self, route: Route | None = None) -> float:
+        """A slow route gets smaller ranges. A busy peer's are at most halved, because each request costs it time."""
+        byte_count = min(RANGE_BYTES, self.window_bytes / MIN_REQUEST_COUNT, self.rate_limit * TARGET_DELAY_SECONDS)
+        if route is None:
+            return byte_count
+        is_busy = route.wait_seconds > TARGET_WAIT_SECONDS / 4
+        return min(byte_count, max(route.window_bytes / 3, byte_count / 2 if is_busy else 0))
 
     def get_timeout_seconds(self) -> float:
-        return max(MIN_TIMEOUT_SECONDS, TIMEOUT_FACTOR * self.delay_seconds)
+        return max(MIN_TIMEOUT_SECONDS, TIMEOUT_FACTOR * self.delay_seconds, PEAK_FACTOR * self.peak_delay_seconds)
 
     def get_commit_timeout_seconds(self) -> float:
         return max(self.get_timeout_seconds(), TIMEOUT_FACTOR * self.commit_seconds)
@@ -122,7 +168,10 @@ class Link:
     def estimate_drain_seconds(self) -> float:
         """Return how long the outstanding bytes take at the highest rate measured so far, or else at a low one."""
         window_bytes = max((route.window_bytes for route in self.routes.values() if route.is_measured), default=0)
-        return self.outstanding_bytes / max(BLOCK_BYTES, window_bytes) * TARGET_DELAY_SECONDS
+        return self.outstanding_bytes / max(BLOCK_BYTES, window_bytes) * self.target_seconds
+
+    def record_peak(self, window_share: float, delay_seconds: float) -> None:
+        self.peak_delay_seconds = max(delay_seconds, self.peak_delay_seconds * (1 - window_share / 4))
 
     def record_commit(self, seconds: float) -> None:
         self.commit_seconds = max(seconds, (self.commit_seconds + seconds) / 2)
@@ -133,13 +182,13 @@ class Link:
             self.send_time = max(self.send_time, now - TARGET_DELAY_SECONDS) + byte_count / self.rate_limit
 
     def record_sample(self, byte_count: int, outstanding_bytes: int, delay_seconds: float) -> None:
-        """Scale the window by TARGET_DELAY_SECONDS / `delay_seconds` for each window of samples, but at most triple it.
+        """Scale the window by `target_seconds` / `delay_seconds` for each window of samples, but at most triple it.
 
         A sample counts by its bytes, so a slow peer, which gets few bytes, hardly lowers the window.
         """
         share = min(1.0, byte_count / outstanding_bytes)
         self.delay_seconds += share * (delay_seconds - self.delay_seconds)
-        gain = min(2.0, TARGET_DELAY_SECONDS / delay_seconds - 1)
+        gain = min(2.0, self.target_seconds / delay_seconds - 1)
         if gain < 0 or 2 * outstanding_bytes >= self.window_bytes:  # An unused window does not grow.
             window_bytes = self.window_bytes + gain * byte_count
             self.window_bytes = min(MAX_LINK_BYTES, max(MIN_REQUEST_COUNT * BLOCK_BYTES, window_bytes))

@@ -206,8 +206,14 @@ class Planner:
         if attempt.byte_count:
             seconds = self._now - attempt.start_time - route.round_trip_seconds - event.wait_seconds
             delay_seconds = max(MIN_DELAY_SECONDS, seconds)
-            route.record_sample(self._now, attempt.route_bytes, delay_seconds)
-            self.links[transfer.direction].record_sample(attempt.byte_count, attempt.link_bytes, delay_seconds)
+            link = self.links[transfer.direction]
+            is_shared = False
+            if not transfer.is_upload:  # An upload has one route, whose wait is that of its commit.
+                is_shared = link.is_cause_of_delay(attempt.route_bytes, attempt.link_bytes, delay_seconds)
+                route.record_wait(event.wait_seconds)
+                link.record_peak(attempt.byte_count / attempt.link_bytes, delay_seconds)
+            route.record_sample(self._now, attempt.route_bytes, delay_seconds, is_shared=is_shared)
+            link.record_sample(attempt.byte_count, attempt.link_bytes, delay_seconds)
         if is_committed := attempt.is_commit or event.is_committed:
             seconds = event.wait_seconds if attempt.byte_count else self._now - attempt.start_time
             self.links[transfer.direction].record_commit(max(0.0, seconds - transfer.decoding_seconds))
@@ -267,7 +273,7 @@ class Planner:
         if attempt.is_overdue and route.progress_time < attempt.start_time and failure is Failure.INTERRUPTED:
             self.links[transfer.direction].reset_window()  # Else ranges that outlast each connection never shrink.
         if failure is Failure.BUSY:
-            route.record_refusal(self._now, attempt.route_bytes)
+            route.record_refusal(self._now)
             transfer.diversion_time = self._now
         elif transfer.failure_counts[route] > 1:  # A proxy may have closed the connections to a healthy peer.
             route.retry_time = self._now + RETRY_SECONDS
@@ -409,8 +415,9 @@ class Planner:
     def _assign_to_route(self, transfer: Transfer, route: Route, blocks: int) -> int:
         """Request as many of `blocks` as the windows allow, and return the others."""
         link = self.links[transfer.direction]
+        is_relay_fill = not blocks & ~transfer.own_blocks
         while blocks and link.has_room(self._now):
-            if not route.has_room(self._now) and not self._find_batch(transfer, route):
+            if not route.has_room(self._now, is_relay_fill=is_relay_fill) and not self._find_batch(transfer, route):
                 break
             if not (max_bytes := transfer.get_range_bytes(link, route)):
                 break
@@ -477,7 +484,7 @@ class Planner:
         is_commit = transfer.is_upload and stop - start in (0, size)
         timeout_seconds = (
             transfer.get_file_timeout_seconds(link) if is_commit and blocks else link.get_timeout_seconds()
-        )
+        ) + route.wait_seconds
         attempt = Attempt(
             id=next(self._ids),
             transfer=transfer,

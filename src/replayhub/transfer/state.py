@@ -13,7 +13,6 @@ from replayhub.transfer.flow_control import (
     INITIAL_RANGE_BYTES,
     MIN_TIMEOUT_SECONDS,
     RANGE_BYTES,
-    TARGET_DELAY_SECONDS,
     TIMEOUT_FACTOR,
     Link,
     Route,
@@ -155,7 +154,7 @@ class Transfer:
         """Return the size of the next range, or 0 if it must wait."""
         if self.is_small:
             return RANGE_BYTES
-        max_bytes = min(link.get_range_bytes(), route.window_bytes / 3)
+        max_bytes = link.get_range_bytes(route)
         if not self.is_upload:
             return max_bytes
         if sum(attempt.route is route for attempt in self.attempts.values()) >= UPLOAD_REQUEST_COUNT:
@@ -232,10 +231,10 @@ class Transfer:
         if not hubs:
             return 2, 0.0, 0
         is_leader = assembly is self.leader
-        windows = [hub.window_bytes for hub in healthy_hubs or hubs if is_leader or hub.is_measured]
+        rates = [hub.bytes_per_second for hub in healthy_hubs or hubs if is_leader or hub.is_measured]
         seconds = math.inf
-        if windows:
-            seconds = assembly.missing.bit_count() * BLOCK_BYTES / max(windows) * TARGET_DELAY_SECONDS
+        if rates:
+            seconds = assembly.missing.bit_count() * BLOCK_BYTES / max(rates)
         if is_leader and self.is_upload and not hubs[0].is_saturated:  # Its window is only a lower bound.
             seconds = 0.0
         if not is_leader:
@@ -261,7 +260,7 @@ class Transfer:
         """Return how long the preferred hub needs for the unassigned blocks. It is zero if relays share them."""
         if self.relay_blocks or self.own_blocks or not self.usable_hubs or not self.usable_hubs[0].is_saturated:
             return 0.0
-        return self.unassigned.bit_count() * BLOCK_BYTES / self.usable_hubs[0].window_bytes * TARGET_DELAY_SECONDS
+        return self.unassigned.bit_count() * BLOCK_BYTES / self.usable_hubs[0].bytes_per_second
 
     def handle_verification(self, is_correct: bool) -> Route | None:
         """Return the sender that is now known to be at fault, if there is one.

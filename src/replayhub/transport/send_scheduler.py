@@ -32,7 +32,7 @@ MAX_WINDOW_BYTES = 128 * RANGE_BYTES
 MAX_CLIENT_FRACTION = 1 / 3
 STALL_SECONDS = 0.5  # A response counts with at most what it delivers in this time, because it uses no more link.
 GRACE_SECONDS = 0.05  # Until then, its rate is unknown.
-UPLOAD_WINDOW_FACTOR = 0.5
+UPLOAD_WINDOW_FACTOR = 0.75
 POLL_SECONDS = 0.004
 MAX_UNPOLLED_COUNT = 64
 MAX_BURST_SECONDS = 0.01
@@ -116,9 +116,8 @@ class SendScheduler:
         async def prepare_range(start: int, stop: int) -> float:
             async with refuse_when_late(request):
                 await source.prepare_range(start, stop)
-                wait_seconds = 0.0 if request.range_time is None else get_time() - request.range_time
                 await self._wait_for_turn(response, min(TURN_BYTES, stop - start))
-            return wait_seconds
+            return 0.0 if request.range_time is None else get_time() - request.range_time
 
         async def locate_range(start: int, stop: int) -> str | None:
             if response.granted_bytes < stop - start:

@@ -92,7 +92,7 @@ class Download(NamedTuple):
     chunks: AsyncIterator[Chunk]
     etag: str = ""  # Two hubs may hold different stored files of one segment.
     is_range_ignored: bool = False  # `chunks` are the whole file, because a proxy ignored `Range`.
-    wait_seconds: float = 0.0  # For how long the sender waited for these bytes itself, as for a cache fill.
+    wait_seconds: float = 0.0  # How long the range waited at its sender, for a cache fill and for its turn.
 
 
 class Channel(Protocol):

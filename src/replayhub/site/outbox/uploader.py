@@ -24,6 +24,7 @@ from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk
 from replayhub.store.compression import open_stored_file
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
+from replayhub.transfer.events import Direction
 from replayhub.transport.messages.agent import PublicationStatus
 from replayhub.transport.messages.base import Upload
 
@@ -79,7 +80,8 @@ class Uploader:
         return any(time < max_start_time and key not in self._arriving_ids for key, time in self._start_times.items())
 
     def is_uploading(self) -> bool:
-        return bool(self._active_ids)
+        """Return whether bytes are on their way. The wait for a commit leaves the link free."""
+        return self._node.range_uploader.driver.planner.links[Direction.UPLOAD].outstanding_bytes > 0
 
     def has_usable_hub(self) -> bool:
         return bool(self._list_hubs())
