@@ -9,7 +9,8 @@ from replayhub.client.connection import NodeConnection
 from replayhub.client.receipts import publish_segment
 from replayhub.errors import UnreachableError
 from replayhub.transport.blocking import BlockingChannel
-from replayhub.transport.messages.base import Upload, UploadResult
+from replayhub.transport.messages.base import Upload, UploadResult, get_request_path
+from replayhub.transport.messages.sync import Ping
 from tests.harness import create_arrays, create_segment, upload_segment
 from tests.harness.coroutines import run_async
 from tests.harness.mock_server import run_mock_server, write_headers
@@ -62,8 +63,9 @@ async def test_slow_upload_outlasts_its_timeout_although_pings_fail(tmp_path, mo
 
 @run_async
 async def test_publication_outlasts_its_timeout_while_the_site_answers_pings(tmp_path):
-    async def answer_request(reader, writer):
-        if await reader.readexactly(1) == b"\x82":  # A MessagePack map, so a `Ping`.
+    async def answer_request(reader, writer, request):
+        await reader.readexactly(1)
+        if get_request_path(Ping).encode() in request:
             ping_received.set()
             write_headers(writer, 1)
             writer.write(msgspec.msgpack.encode({}))
@@ -73,7 +75,7 @@ async def test_publication_outlasts_its_timeout_while_the_site_answers_pings(tmp
             write_result(writer)
 
     ping_received = asyncio.Event()
-    async with run_mock_server(tmp_path, answer_request) as kit:
+    async with run_mock_server(tmp_path, answer_request, passes_request=True) as kit:
         connection = NodeConnection(BlockingChannel(kit, kit.get_site_url()), timeout_seconds=2)
         await asyncio.to_thread(publish_segment, connection, "producer", create_arrays(), "liver")
     assert ping_received.is_set()
