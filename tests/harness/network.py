@@ -143,6 +143,11 @@ class Network(LocalNetwork):
             for client, server in [pair] if one_way else [pair, pair[::-1]]:
                 self.proxy.configure_link(client.name, server.name, "stalled" if silent else "cut")
 
+    def isolate_site(self):
+        """Cut `site-1` off, and wait until it has noticed. No upload then reads a file that is published later."""
+        self.partition_nodes(self.sites[:1])
+        wait_until(lambda: not any(link.is_up for link in self.sites[0].get_status().links))
+
     def throttle_links(self, clients, servers, bytes_per_second):
         for client, server in itertools.product(clients, servers):
             self.proxy.configure_link(client.name, server.name, bytes_per_second=bytes_per_second)

@@ -87,7 +87,7 @@ def test_bit_that_flips_on_the_site_disk_after_verification_does_not_reach_an_ag
 def test_damaged_outbox_file_is_reported_and_blocks_nothing(start_network):
     network = start_network(2, 1, use_proxy=True)
     agent, arrays = network.open_agent("producer"), create_arrays()
-    network.partition_nodes(network.sites)
+    network.isolate_site()
     receipt = agent.publish(arrays, task="liver")
     network.sites[0].damage_segment(receipt.segment_id)
     network.heal_links()

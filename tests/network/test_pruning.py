@@ -233,8 +233,7 @@ def test_prune_deletes_quarantined_bytes(start_network):
 def test_prune_deletes_a_quarantined_outbox_file(start_network):
     network = start_network(2, 1, use_proxy=True)
     site, segment = network.sites[0], create_segment()
-    network.partition_nodes([site])
-    wait_until(lambda: not any(link.is_up for link in site.get_status().links))  # No upload reads the intact file.
+    network.isolate_site()
     upload_segment(site.channel, segment)
     site.damage_segment(segment.id)
     network.heal_links()

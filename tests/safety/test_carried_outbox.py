@@ -9,7 +9,7 @@ from replayhub.cli.outbox import DISCARD_BATCH_SIZE
 from replayhub.transport.messages.safety import ListOutbox
 from replayhub.transport.messages.status import ListSegments
 from tests.harness import create_arrays, run_cli, wait_until
-from tests.safety.test_outbox import discard_entries, isolate_site
+from tests.safety.test_outbox import discard_entries
 
 COPY_COMMANDS = {
     "cp": 'cp -a "$1/segments" "$2"',
@@ -24,7 +24,7 @@ def test_restore_saves_the_republished_segment_and_deletes_the_discarded_one(sta
         pytest.skip(f"{program} is not installed")
     network = start_network(2, 1, use_proxy=True)
     site, agent, arrays = network.sites[0], network.open_agent("first"), create_arrays()
-    isolate_site(network)
+    network.isolate_site()
     republished_id, discarded_id = (agent.publish(item, "liver").segment_id for item in (arrays, create_arrays()))
     site.pause()
     backup_path = shutil.copytree(site.data_path, network.directory / "backup")
@@ -49,7 +49,7 @@ def test_restore_saves_the_republished_segment_and_deletes_the_discarded_one(sta
 def test_refused_discard_holds_every_batch_and_publishing_the_file_releases_it(start_network):
     network = start_network(2, 1, use_proxy=True)
     site, agent = network.sites[0], network.open_agent("writer")
-    isolate_site(network)
+    network.isolate_site()
     segment_ids = [agent.publish(create_arrays(), "liver").segment_id for _ in range(DISCARD_BATCH_SIZE + 1)]
     site.kill()
     site.restore_data(site.back_up_data())

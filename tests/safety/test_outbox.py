@@ -16,16 +16,11 @@ def discard_entries(network, *arguments, expected_exit_code):
     return json.loads(run_cli("outbox", "discard", *arguments, *options, expected_exit_code=expected_exit_code).stdout)
 
 
-def isolate_site(network):
-    network.partition_nodes(network.sites)
-    wait_until(lambda: not any(link.is_up for link in network.sites[0].get_status().links))
-
-
 @pytest.mark.parametrize("restarts", [False, True])
 def test_an_unsent_entry_needs_a_prune_only_after_a_restart(start_network, restarts):
     network = start_network(2, 1, use_proxy=True)
     site, agent = network.sites[0], network.open_agent("writer")
-    isolate_site(network)
+    network.isolate_site()
     receipt = agent.publish(create_forbidden_arrays(), "liver")
     network.hubs[0].channel.call(SetSchema("liver", COLUMNS))
     if restarts:
@@ -66,7 +61,7 @@ def test_saved_and_partly_sent_segments_need_a_prune(start_network):
 def test_restored_outbox_omits_only_what_was_discarded_after_the_backup(start_network):
     network = start_network(2, 1, use_proxy=True)
     site, agent, arrays = network.sites[0], network.open_agent("writer"), create_arrays()
-    isolate_site(network)
+    network.isolate_site()
     discard_entries(network, agent.publish(arrays, "liver").segment_id, expected_exit_code=1)
     republished_id = agent.publish(arrays, "liver").segment_id
     discarded_id = agent.publish(create_arrays(), "liver").segment_id
@@ -106,7 +101,7 @@ def test_listing_says_why_an_entry_is_queued(start_network):
 def test_listing_spans_pages(start_network):
     network = start_network(2, 1, use_proxy=True)
     agent = network.open_agent("writer")
-    isolate_site(network)
+    network.isolate_site()
     expected_ids = sorted(agent.publish(create_arrays(), "liver").segment_id for _ in range(PAGE_ENTRY_COUNT + 1))
     table, reasons = run_cli("outbox", "list", "--kit", network.get_agent_kit()).stdout.split("\n\n")
     assert sorted(line.split()[0] for line in table.splitlines()[1:]) == expected_ids
@@ -119,7 +114,7 @@ def test_listing_spans_pages(start_network):
 def test_several_batches_of_unsent_entries_need_no_prune(start_network):
     network = start_network(2, 1, use_proxy=True)
     site, agent, entry_count = network.sites[0], network.open_agent("writer"), DISCARD_BATCH_SIZE + 1
-    isolate_site(network)
+    network.isolate_site()
     expected_ids = sorted(agent.publish(create_forbidden_arrays(), "liver").segment_id for _ in range(entry_count))
     network.hubs[0].channel.call(SetSchema("liver", COLUMNS))
     network.heal_links()

@@ -24,7 +24,7 @@ def wait_for_check(network, expected_exit_code, expected_text=""):
 def test_lost_segments_fail_every_check_until_republished_or_acknowledged(start_network, restarts):
     network = start_network(2, 1, use_proxy=True)
     site, agent, kit = network.sites[0], network.open_agent("writer"), ("--kit", network.get_agent_kit())
-    network.partition_nodes([site])
+    network.isolate_site()
     contents = [create_arrays() for _ in DAMAGES]
     lost_ids = [agent.publish(arrays, "liver").segment_id for arrays in contents]
     intact = agent.publish(create_arrays(), "liver")

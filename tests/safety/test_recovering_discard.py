@@ -1,13 +1,13 @@
 """`outbox discard` at a recovering site needs a reissued kit, and then reports that the segments need a prune."""
 
 from tests.harness import create_arrays, create_segment, publish_saved, upload_segment, wait_until
-from tests.safety.test_outbox import discard_entries, isolate_site
+from tests.safety.test_outbox import discard_entries
 
 
 def test_discard_at_a_recovering_site_needs_a_prune_although_it_reaches_two_hubs(start_network):
     network = start_network(4, 1, use_proxy=True)
     site, new_segment = network.sites[0], create_segment()
-    isolate_site(network)
+    network.isolate_site()
     restored_id = network.open_agent("writer").publish(create_arrays(), "liver").segment_id
     site.kill()
     site.restore_data(site.back_up_data())

@@ -14,7 +14,7 @@ from replayhub.transport.messages.safety import DiscardOutbox, SetSchema
 from tests.harness import create_arrays, create_segment, publish_saved, run_cli, upload_segment, wait_until
 from tests.harness.https import send_request
 from tests.harness.scripted_world import run_script
-from tests.safety.test_outbox import discard_entries, isolate_site
+from tests.safety.test_outbox import discard_entries
 from tests.safety.test_schemas import COLUMNS, create_forbidden_arrays
 
 
@@ -63,7 +63,7 @@ def test_full_discard_list_forgets_nothing(monkeypatch):
 def publish_held(network):
     """Return the ID of a segment that stays in the outbox of a site that reaches every hub."""
     site, agent = network.sites[0], network.open_agent("writer")
-    isolate_site(network)
+    network.isolate_site()
     segment_id = agent.publish(create_forbidden_arrays(), "liver").segment_id
     network.hubs[0].channel.call(SetSchema("liver", COLUMNS))
     network.heal_links()
@@ -96,7 +96,7 @@ def test_restore_does_not_reactivate_a_reissued_agent_kit(start_network):
 def test_recovering_site_accepts_writes_only_with_a_new_token(start_network):
     network = start_network(2, 1, use_proxy=True)
     site, segment = network.sites[0], create_segment()
-    isolate_site(network)
+    network.isolate_site()
     queued_id = network.open_agent("writer").publish(create_arrays(), "liver").segment_id
     site.stop()
     site.restore_data(site.back_up_data())
@@ -178,7 +178,7 @@ def test_truncated_token_hash_file_is_refused_and_a_reissue_repairs_it(start_net
 def test_recovering_site_holds_a_selection_with_a_task_that_it_cannot_check(start_network):
     network = start_network(2, 1, use_proxy=True)
     site, agent = network.sites[0], network.open_agent("writer")
-    isolate_site(network)
+    network.isolate_site()
     selected, kept = (agent.publish(create_arrays(), task) for task in ("liver", "spleen"))
     site.stop()
     site.restore_data(site.back_up_data())
