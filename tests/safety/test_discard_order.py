@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from replayhub.errors import AgentFencedError, NotFoundError, StorageFullError, UnavailableError
 from replayhub.names import REPAIR_AGENT
 from replayhub.site.outbox.queue import MAX_REPEAT_COUNT
+from replayhub.site.outbox.rows import find_published
 from replayhub.site.reports.reporter import DISCARDS_KEY
 from replayhub.transport.messages.agent import Flush, OpenAgent
 from replayhub.transport.messages.replication import Discard
@@ -69,7 +70,7 @@ class Scenario:
         assert node.is_ready
         assert not node.outbox.lost_entries
         if add := self.world.hubs[0].node.catalog.get_add(self.upload.id):
-            assert node.outbox.find_published(add.agent, [add.id]) == {add.id}
+            assert find_published(node.database, add.agent, [add.id]) == {add.id}
             assert not node.outbox.records.read_publications()
             return add.agent
         if self.upload.id not in self.site.disk.durable.names:

@@ -30,4 +30,6 @@ def is_settled(hub):
     node = hub.node
     if not (node and node.is_ready):
         return False
-    return not (node.catalog.pending_heads or node.catalog.damaged_positions or node.upload_pool.active_count)
+    return not (
+        node.catalog.pending_heads or node.catalog.damaged_positions or node.upload_requests.upload_pool.active_count
+    )

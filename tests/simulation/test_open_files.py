@@ -42,7 +42,7 @@ def test_ranges_share_one_opening_which_is_closed_after_its_expiry_and_its_last_
             await asyncio.sleep(2 * open_files.LIFETIME_SECONDS)
             assert [file.close.call_count for file in opened] == [0]
         assert [file.close.call_count for file in opened] == [1]
-        assert segment_id not in hub.node.open_files
+        assert segment_id not in hub.node.reads.open_files
 
     run_script(run_scenario)
 

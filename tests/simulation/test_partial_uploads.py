@@ -118,8 +118,8 @@ def test_partial_upload_vanishes(cause):
             sender.hub.start()
         await asyncio.sleep(32 if cause in ("restart", "idleness") else 2)
         assert not any(count_incoming_bytes(world))
-        assert not sender.hub.node.partial_uploads.count_buffered_bytes()
-        assert not sender.hub.node.upload_pool.active_count
+        assert not sender.hub.node.upload_requests.partial_uploads.count_buffered_bytes()
+        assert not sender.hub.node.upload_requests.upload_pool.active_count
         with pytest.raises({"prune": SegmentPrunedError, "suspension": AuthenticationError}.get(cause, ConflictError)):
             await sender.send_range(400, 500, is_open=True)
 
@@ -174,7 +174,7 @@ def test_range_waits_while_the_buffers_are_full_unless_it_is_next(limit_name):
             last_range = asyncio.create_task(sender.send_range(600, sender.size))
             await asyncio.sleep(3)
             assert not last_range.done()
-            assert sender.hub.node.partial_uploads.count_buffered_bytes() == 200
+            assert sender.hub.node.upload_requests.partial_uploads.count_buffered_bytes() == 200
             await sender.send_range(0, 400)
             await last_range
             assert (await sender.commit()).status == "saved"

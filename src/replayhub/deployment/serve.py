@@ -231,7 +231,7 @@ class _NodeProcess:
             try:
                 with self._open_environment() as environment:
                     node = await create_node(environment)
-                    metrics = NodeMetrics(node, self._directory.metrics_token_path)
+                    metrics = NodeMetrics(node, node.list_admission_pools(), self._directory.metrics_token_path)
                     await self._verify_owner(node, metrics, endpoint, stop_requested)
                     if stop_requested.is_set():
                         return

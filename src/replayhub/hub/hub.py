@@ -2,7 +2,7 @@
 
 import contextlib
 import functools
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -35,7 +35,6 @@ from replayhub.hub.replicas.store import DISK_STALL_SECONDS, ReplicaStore
 from replayhub.hub.replication.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.replication.missing_replica_scan import Census
 from replayhub.hub.replication.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
-from replayhub.hub.replication.partial_uploads import PartialUploads
 from replayhub.hub.replication.rebalancing import MOVE_CONCURRENCY, MoveQueue
 from replayhub.hub.replication.repair import Repairer
 from replayhub.hub.replication.replica_query import Surveyor
@@ -51,15 +50,13 @@ from replayhub.hub.sites.report_replication import ReportReplicator
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.hub.task_monitor import TaskMonitor
 from replayhub.hub.transfer.batch_reads import BatchReader
-from replayhub.hub.transfer.cache_fill import CacheFiller
-from replayhub.hub.transfer.open_files import OpenFiles
+from replayhub.hub.transfer.segment_reads import SegmentReads
+from replayhub.hub.transfer.upload_requests import UploadRequests
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
 from replayhub.node.links import HubLink
 from replayhub.node.meters import OutputMeter
 from replayhub.node.placement import Placement
-from replayhub.node.schemas import enforce_schema
-from replayhub.node.segment_sources import forward_ranges, open_segment_source
 from replayhub.node.window_control import WindowController
 from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.store.cache import SegmentCache
@@ -71,7 +68,7 @@ from replayhub.transport.messages import access, admin, batch, quorum, recovery,
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.messages.relay import AnnounceRelay, ListRelays
 from replayhub.transport.messages.retention import AcceptCapPrune, ConfirmCurrentCaps, PrepareCapPrune
-from replayhub.transport.send_scheduler import SendScheduler, refuse_when_late
+from replayhub.transport.send_scheduler import SendScheduler
 from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, Route, SegmentSource
 
 HUBS: tuple[Role, ...] = ("hub",)
@@ -119,9 +116,6 @@ class Hub(Node):
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.name, self.catalog.settings, self.replicas)
         self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
-        self.partial_uploads = PartialUploads(
-            self._receive_file, self._check_partial_upload, self._get_disk_seconds, self.start_task
-        )
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
         self.evictor = Evictor(self.replicas, self.surveyor)
@@ -148,17 +142,12 @@ class Hub(Node):
         self.membership = changes.Membership(
             self, self.author, self.replicas, self.sync, self.surveyor, self._handle_get_status
         )
-        create_pool = functools.partial(AdmissionPool, generator=environment.random)
-        self.upload_pool = create_pool("uploads", slot_count=48, client_slot_count=16)
-        self.second_copy_pool = create_pool("second copies", slot_count=96, client_slot_count=48)
-        self.peer_download_pool = create_pool("transfers to hubs", slot_count=128, client_slot_count=32)
-        self.download_pool = create_pool("downloads", slot_count=48, client_slot_count=8, has_client_reservations=True)
-        # Ranges wait in the scheduler, which orders them. A node has 16 open, besides those that it has abandoned.
-        self.range_pool = create_pool("ranges", slot_count=1024, client_slot_count=32, has_client_reservations=True)
-        self.fill_pool = create_pool("cache fills", slot_count=8, client_slot_count=8)
-        self.cache_filler = CacheFiller(self, self.fill_pool)
-        self.open_files = OpenFiles(self)
         self.scheduler = SendScheduler()
+        disk_runners = (self.durable_files.incoming_runner, self.database.runner)
+        self.upload_requests = UploadRequests(
+            environment, self.catalog, self.authenticator, self.uploads, self.scheduler, self.start_task, disk_runners
+        )
+        self.reads = SegmentReads(self, self.replicas, self.scheduler)
         self.routes = self._create_routes()
 
     def _create_routes(self) -> dict[type[Request[Any]], Route]:
@@ -168,6 +157,7 @@ class Hub(Node):
         recalls = RecallRequests(self, self.author, self.replicas.index, self.reports)
         batches = BatchReader(
             self,
+            self.reads,
             self.catalog,
             self.durable_files,
             self.cache,
@@ -203,7 +193,7 @@ class Hub(Node):
             AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
             replication.ReportCorruption: serve(HUBS + SITES, self.handle_corruption_report),
             replication.AbortUpload: Route(
-                HUBS + SITES + OPERATORS, self.partial_uploads.handle_abort, needs_readiness=False
+                HUBS + SITES + OPERATORS, self.upload_requests.partial_uploads.handle_abort, needs_readiness=False
             ),
             AnnounceRelay: serve(SITES, self.relays.handle_announce),
             ListRelays: serve(SITES, self.relays.handle_list),
@@ -275,17 +265,20 @@ class Hub(Node):
             repeat_step("check of second copies", self.repairer.check_held_replicas),
             repeat_step("restoration of replicas", self.restorer.acquire_missing_replicas),
             repeat_forever(self.upload_completer.complete_next_batch),
-            repeat_forever(self.partial_uploads.expire_uploads),
+            repeat_forever(self.upload_requests.partial_uploads.expire_uploads),
             repeat_step("census", self.census.check_segments),
             *(repeat_forever(self.evictor.evict_next_batch) for _ in range(EVICTION_CONCURRENCY)),
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
             repeat_forever(
                 lambda: self.membership.advance_departures(self.report_copier), changes.DRAIN_CHECK_INTERVAL_SECONDS
             ),
-            repeat_forever(self.cache_filler.trim_cache),
+            repeat_forever(self.reads.cache_filler.trim_cache),
             repeat_forever(self.offloader.offload_next_batch, OFFLOAD_INTERVAL_SECONDS),
             repeat_forever(self.retention.enforce_cap, enforcer.CHECK_INTERVAL_SECONDS),
         ]
+
+    def list_admission_pools(self) -> list[AdmissionPool]:
+        return [*super().list_admission_pools(), *self.upload_requests.pools, *self.reads.pools]
 
     def authenticate(self, token: str) -> Principal:
         return self.authenticator.authenticate(token)
@@ -376,31 +369,7 @@ class Hub(Node):
             await self.sync.check_peer_access(principal)
         else:
             self.check_serving()
-        receive_body = self.partial_uploads.receive_range if upload.upload_id else self._receive_file
-        return await receive_body(principal, upload, chunks)
-
-    def _check_partial_upload(self, principal: Principal, segment_id: str) -> None:
-        self.authenticator.authenticate_hash(principal.token_hash)
-        self.catalog.check_not_pruned(segment_id)
-
-    def _get_disk_seconds(self) -> float:
-        return max(
-            runner.get_backlog_seconds() for runner in (self.durable_files.incoming_runner, self.database.runner)
-        )
-
-    async def _receive_file(self, principal: Principal, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
-        if upload.is_replica:
-            async with self.second_copy_pool.admit(principal.name):
-                with self.scheduler.prioritize_upload():
-                    return await self.uploads.store_second_copy(upload, chunks)
-        if principal.role == "site":  # An operator imports a removed hub's segments, which keep their site.
-            upload = msgspec.structs.replace(upload, site=principal.name)
-        async with self.upload_pool.admit(principal.name), contextlib.AsyncExitStack() as stack:
-            if principal.role == "site":  # An imported segment was saved already, so no later schema applies to it.
-                chunks = enforce_schema(self.catalog, upload.id, chunks)
-                stack.push_async_callback(chunks.aclose)
-            with self.scheduler.prioritize_upload():
-                return await self.uploads.save_segment(upload, chunks)
+        return await self.upload_requests.receive_body(principal, upload, chunks)
 
     @contextlib.asynccontextmanager
     async def open_segment(
@@ -408,31 +377,8 @@ class Hub(Node):
     ) -> AsyncIterator[SegmentSource]:
         await self.check_read_access(principal)
         self.check_unstored_records(principal, segment_id)
-        is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
-        if segment_id not in self.open_files:
-            await self.replicas.detect_missing_file(segment_id)
-        is_range = request.range_time is not None
-        pool = self.range_pool if is_range else self.download_pool
-        if is_peer:  # It has at most one other source, and sites wait for it, so its ranges are not refused.
-            pool, request = self.peer_download_pool, request._replace(range_time=None)
-        async with contextlib.AsyncExitStack() as slot, self.verify_on_disk_error(segment_id):
-            async with refuse_when_late(request):
-                await slot.enter_async_context(pool.admit(principal.name))
-            if is_range and (source := slot.enter_context(self.open_files.borrow_source(segment_id))):
-                yield self.scheduler.schedule_response(principal, request, source)
-                return
-            if request.range_time is not None and self.cache_filler.is_uncacheable(segment_id):
-                opening = forward_ranges(self, segment_id)
-            else:
-                if not is_peer:
-                    async with refuse_when_late(request):
-                        await self.cache_filler.start_fill(principal.name, segment_id)
-                may_follow = principal.role == "site"
-                opening = open_segment_source(
-                    self, principal.name, segment_id, may_fetch=not is_peer, may_follow=may_follow, request=request
-                )
-            async with opening as source:
-                yield self.scheduler.schedule_response(principal, request, source)
+        async with self.reads.open_source(principal, segment_id, request) as source:
+            yield source
 
     async def check_read_access(self, principal: Principal) -> None:
         principal.require_role(*HUBS, *SITES, *OPERATORS)
@@ -453,12 +399,6 @@ class Hub(Node):
                 f"{self.name} could not store a prune or a change of access that may forbid this read, "
                 "because the disk of its catalog is full. Use another hub."
             )
-
-    def find_held_ids(self, segment_ids: Iterable[str]) -> set[str]:
-        return {row.id for row in self.replicas.index.get_replicas(segment_ids) if row.state == ReplicaState.HELD}
-
-    def admit_read(self, principal: Principal) -> contextlib.AbstractAsyncContextManager[None]:
-        return (self.peer_download_pool if principal.role == "hub" else self.download_pool).admit(principal.name)
 
     async def verify_durable_file(self, segment_id: str) -> None:
         await self.replicas.verify_replica(segment_id, should_decompress=True)

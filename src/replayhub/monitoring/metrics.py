@@ -3,7 +3,7 @@
 import contextlib
 import hmac
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric, ProcessCollector, generate_latest
@@ -26,11 +26,11 @@ DURATION_BUCKETS = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10, 30, 120)
 
 
 class NodeMetrics:
-    def __init__(self, node: Service, token_path: Path) -> None:
+    def __init__(self, node: Service, pools: Sequence[AdmissionPool], token_path: Path) -> None:
         self.traffic: TrafficMeter | None = None  # Only a hub has one.
         self._node = node
         self._token_path = token_path
-        self._pools = [value for value in vars(node).values() if isinstance(value, AdmissionPool)]
+        self._pools = pools
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self._requests = Counter(f"{PREFIX}requests", "Answered requests.", ["route", "code"], registry=registry)

@@ -137,6 +137,9 @@ class Node(abc.ABC):
                 for task in self._tasks:
                     task.cancel()
 
+    def list_admission_pools(self) -> list[AdmissionPool]:
+        return [value for value in vars(self).values() if isinstance(value, AdmissionPool)]
+
     def start_task(self, work: Coroutine[Any, Any, T]) -> "asyncio.Task[T]":
         task = None
         with contextlib.suppress(RuntimeError):  # A group refuses new tasks once one of them has failed.

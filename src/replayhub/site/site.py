@@ -1,6 +1,7 @@
 """Assembles a site node from its parts, and states what agents may call."""
 
 import contextlib
+import functools
 import math
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
@@ -36,7 +37,7 @@ from replayhub.site.delivery.reader_requests import ReaderRequests
 from replayhub.site.delivery.reupload import Reuploader
 from replayhub.site.delivery.sampling import SegmentSampler
 from replayhub.site.delivery.segment_reads import SegmentReads
-from replayhub.site.outbox import discards, monitor
+from replayhub.site.outbox import discards, monitor, rows
 from replayhub.site.outbox.export_policy import ExportPolicy
 from replayhub.site.outbox.listing import OutboxListing
 from replayhub.site.outbox.queue import Outbox
@@ -106,7 +107,9 @@ class Site(Node):
         self.outbox_monitor = monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
         index = self.group_index
-        own_segments = OwnSegments(self.name, self.catalog, self.cursors, self.outbox.find_published)
+        own_segments = OwnSegments(
+            self.name, self.catalog, self.cursors, functools.partial(rows.find_published, self.database)
+        )
         self.sessions = Sessions(self, self.cursors, own_segments, index, self.mirror, options.network_id)
         self._needs = needs = AgentDemand(self.catalog, self.cursors.by_agent, own_segments)
         self.prefetcher = prefetch.Prefetcher(

@@ -8,6 +8,7 @@ from typing import Protocol
 from replayhub.catalog.view import CatalogDamagedError, CatalogView, Lookup
 from replayhub.concurrency import BlockingRunner, gather_all, get_time
 from replayhub.errors import BusyError, LimitExceededError, ReplayHubError, StorageFullError
+from replayhub.hub.transfer.segment_reads import SegmentReads
 from replayhub.node.fetcher import SegmentFetcher
 from replayhub.store.cache import SegmentCache
 from replayhub.store.chunks import read_range
@@ -30,10 +31,6 @@ class SegmentAccess(Protocol):
     async def check_read_access(self, principal: Principal) -> None: ...
 
     def check_unstored_records(self, principal: Principal, segment_id: str) -> None: ...
-
-    def find_held_ids(self, segment_ids: Iterable[str]) -> set[str]: ...
-
-    def admit_read(self, principal: Principal) -> contextlib.AbstractAsyncContextManager[None]: ...
 
     def open_segment(
         self, principal: Principal, segment_id: str, request: ReadRequest
@@ -66,6 +63,7 @@ class BatchReader:
     def __init__(
         self,
         access: SegmentAccess,
+        reads: SegmentReads,
         catalog: CatalogView,
         durable_files: SegmentFiles,
         cache: SegmentCache,
@@ -74,6 +72,7 @@ class BatchReader:
         run_blocking: BlockingRunner,
     ) -> None:
         self._access = access
+        self._reads = reads
         self._catalog = catalog
         self._durable_files = durable_files
         self._cache = cache
@@ -84,7 +83,7 @@ class BatchReader:
     async def handle_read(self, principal: Principal, request: ReadSegmentBatch) -> SegmentBatch:
         await self._access.check_read_access(principal)
         batch, read_request = _Batch(request.ids), ReadRequest(as_stored=True, priority=request.priority)
-        async with self._access.admit_read(principal):
+        async with self._reads.admit_read(principal):
             await self._read_local_files(batch)
             if batch.missing_ids and principal.role != "hub":  # R18: a peer gets only local bytes.
                 await self._fill_cache(batch)
@@ -119,7 +118,7 @@ class BatchReader:
 
     async def _fill_cache(self, batch: _Batch) -> None:
         adds, free_bytes, start_time = [], batch.free_bytes, get_time()
-        held_ids = self._access.find_held_ids(batch.missing_ids)  # A single read notices that their files are missing.
+        held_ids = self._reads.find_held_ids(batch.missing_ids)  # A single read notices that their files are missing.
         for segment_id, by_position in (self._look_up(batch.missing_ids) or Lookup()).adds.items():
             add = next(iter(by_position.values()))
             is_local = segment_id in self._cache or segment_id in held_ids

@@ -9,6 +9,7 @@ from replayhub.site.catalog.orphaned_adds import OrphanedAdds
 from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.pull_requests import create_delivery
 from replayhub.site.delivery.sampling import SegmentSampler
+from replayhub.site.outbox import rows
 from replayhub.site.outbox.queue import Outbox
 from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.reader import MAX_SAMPLE_COUNT, FindExcluded, LocateSegment, SampleSegments
@@ -69,7 +70,7 @@ class ReaderRequests:
 
     async def _describe_unlisted(self, segment_id: str) -> SegmentEntry:
         """Describe a segment of this site whose add has not arrived yet."""
-        publication = self._outbox.find_first_publication(segment_id)
+        publication = rows.find_first_publication(self._node.database, segment_id)
         if publication is None:
             raise NotFoundError(f"{self._node.name} does not list segment {segment_id}.")
         try:

@@ -6,25 +6,15 @@ import logging
 from collections.abc import AsyncIterable, AsyncIterator, Iterable
 from functools import partial
 
-from replayhub.catalog.database import ID_IN_LIST, Transaction, encode_list
+from replayhub.catalog.database import Transaction
 from replayhub.concurrency import KeyedLock, Signal, gather_all
-from replayhub.errors import (
-    LimitExceededError,
-    OutboxFullError,
-    ReplayHubError,
-    StorageFullError,
-    UnavailableError,
-)
+from replayhub.errors import LimitExceededError, OutboxFullError, ReplayHubError, StorageFullError, UnavailableError
 from replayhub.node.base import Node
 from replayhub.segment.header import validate_size
 from replayhub.site.outbox import rows
 from replayhub.site.outbox.entry import OutboxEntry
 from replayhub.site.outbox.loading import merge_stored_state
-from replayhub.site.outbox.publication_records import (
-    UNRECORDED_AGENT,
-    Publication,
-    PublicationRecords,
-)
+from replayhub.site.outbox.publication_records import UNRECORDED_AGENT, Publication, PublicationRecords
 from replayhub.site.outbox.receipt_log import FIRST_RECEIPT_ID, ReceiptLog
 from replayhub.site.outbox.unpruned_discards import UnprunedDiscards
 from replayhub.site.reports.reporter import DISCARDS_KEY
@@ -302,8 +292,7 @@ class Outbox:
         """Remove an entry that a hub reported as "saved", or that a prune in effect made "pruned"."""
 
         def record_outcome(transaction: Transaction) -> None:
-            transaction.execute("UPDATE publications SET status = ? WHERE id = unhex(?)", status, segment_id)
-            transaction.execute(rows.DELETE_UNSAVED, segment_id)
+            rows.record_outcome(transaction, segment_id, status)
             if status == "saved":
                 loaded_ids = [item.receipt_id for item in publications if not item.is_from_this_process]
                 self.receipts.record_upload(transaction, segment_id, loaded_ids)
@@ -434,7 +423,7 @@ class Outbox:
 
         # The prune record answers receipts from now on. If the process ends before it deletes a file, the next one
         # queues that file again, and its uploader finds the prune.
-        transaction.execute(f"DELETE FROM publications WHERE {ID_IN_LIST}", encode_list(segment_ids))
+        rows.delete_publications(transaction, segment_ids)
         self.receipts.delete_rows(transaction, segment_ids)
         self.unpruned_discards.delete_rows(transaction, segment_ids)
         transaction.on_commit(queue_deletions)
@@ -444,23 +433,11 @@ class Outbox:
         await self.changed.wait_until(lambda: self._pruned_ids)
         await self.complete_entry(self._pruned_ids.pop(), "pruned")
 
-    def find_published(self, agent_name: str, segment_ids: Iterable[str]) -> set[str]:
-        sql = f"SELECT id FROM publications WHERE {ID_IN_LIST} AND agent = ?"
-        return {digest.hex() for (digest,) in self._database.query(sql, encode_list(segment_ids), agent_name)}
-
-    def find_first_publication(self, segment_id: str) -> tuple[str, float] | None:
-        """Return the agent that first published a segment at this site, and the time."""
-        sql = "SELECT agent, time FROM publications WHERE id = unhex(?) ORDER BY time LIMIT 1"
-        return next(iter(self._database.query(sql, segment_id)), None)
-
     def get_statuses(self, segment_ids: list[str], *, skip_damaged_adds: bool = False) -> list[PublicationStatus]:
         """Return the status of the latest known publication of each segment."""
         lookup = self._node.catalog.look_up(segment_ids, skip_damaged_adds=skip_damaged_adds)
-        sql = (
-            f"SELECT lower(hex(id)), status FROM publications WHERE {ID_IN_LIST} AND status != 'queued' ORDER BY status"
-        )
         statuses: dict[str, PublicationStatus] = dict.fromkeys(lookup.adds, "saved")
-        statuses.update(self._database.query(sql, encode_list(segment_ids)))
+        statuses.update(rows.read_outcomes(self._database, segment_ids))
         statuses.update({key: self.entries[key].status for key in self.entries.keys() & segment_ids})
         statuses.update(dict.fromkeys(lookup.prunes, "pruned"))
         return [statuses.get(segment_id, "unknown") for segment_id in segment_ids]

@@ -1,6 +1,8 @@
-"""The outbox's tables."""
+"""The outbox's tables, and their queries."""
 
-from replayhub.catalog.database import Database
+from collections.abc import Iterable
+
+from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
 from replayhub.site.outbox.publication_records import Publication
 from replayhub.transport.messages.agent import PublicationStatus
 
@@ -35,3 +37,28 @@ def read_publications(database: Database, segment_id: str) -> list[Publication]:
 
 def has_status(database: Database, segment_id: str, status: PublicationStatus) -> bool:
     return bool(database.query("SELECT 1 FROM publications WHERE id = unhex(?) AND status = ?", segment_id, status))
+
+
+def find_published(database: Database, agent_name: str, segment_ids: Iterable[str]) -> set[str]:
+    sql = f"SELECT id FROM publications WHERE {ID_IN_LIST} AND agent = ?"
+    return {digest.hex() for (digest,) in database.query(sql, encode_list(segment_ids), agent_name)}
+
+
+def find_first_publication(database: Database, segment_id: str) -> tuple[str, float] | None:
+    """Return the agent that first published a segment at this site, and the time."""
+    sql = "SELECT agent, time FROM publications WHERE id = unhex(?) ORDER BY time LIMIT 1"
+    return next(iter(database.query(sql, segment_id)), None)
+
+
+def read_outcomes(database: Database, segment_ids: Iterable[str]) -> dict[str, PublicationStatus]:
+    sql = f"SELECT lower(hex(id)), status FROM publications WHERE {ID_IN_LIST} AND status != 'queued' ORDER BY status"
+    return dict(database.query(sql, encode_list(segment_ids)))
+
+
+def record_outcome(transaction: Transaction, segment_id: str, status: PublicationStatus) -> None:
+    transaction.execute("UPDATE publications SET status = ? WHERE id = unhex(?)", status, segment_id)
+    transaction.execute(DELETE_UNSAVED, segment_id)
+
+
+def delete_publications(transaction: Transaction, segment_ids: Iterable[str]) -> None:
+    transaction.execute(f"DELETE FROM publications WHERE {ID_IN_LIST}", encode_list(segment_ids))
