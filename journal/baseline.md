@@ -79,7 +79,7 @@ The first guess was that 44f4d87 hedges small uploads too soon under overload. T
 did not support that. On a quiet host the p50 was 63 to 78 ms before and 59 to 64 ms after. Under `taskset -c 0-5`, it was 524
 to 698 ms before and 318 to 554 ms after.
 
-The same restriction reproduces the gap to the baseline without a busy host ([Performance](../docs/performance.md#against-the-baseline)).
+The same restriction reproduces the gap to the baseline without a busy host ([figures](earlier-measurements.md#against-the-baseline)).
 A whole run, with its start-up, took 160 to 165 s of CPU time against 127 to 141 s. The median save took 2.9 to 6.3 times as long,
 and the median hand-over about twice as long. So either the extra work saturates the cores, or a save now waits for the scheduler
 more often. Neither has been profiled.

@@ -20,7 +20,7 @@ The first version read the records alone. A test of all combinations of four bac
 second publication only a newer database knew. Such a file is now held.
 
 **Cost.** One more sync in sequence before each receipt, and one before the removal of a saved file. Neither was timed
-alone; [all fixes together](../docs/performance.md#cost-of-the-fixes-in-020) were.
+alone; [all fixes together](earlier-measurements.md#cost-of-the-fixes-in-020) were.
 One inode for each discarded publication, for good.
 
 **Limits.** Records alone cannot identify a segment file that is copied without its record, so a deletion also needs a

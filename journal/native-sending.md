@@ -1,6 +1,9 @@
 # Native sending
 
-**Problem.** A hub's event loop reads and copies every downloaded byte, and saturates while the process uses under two
+**Status.** Hubs and relays send ranges natively, in the order of the [send window](send-window.md). That window replaced the
+rate controller with which the first tables were measured.
+
+**Problem.** In 0.2.0, a hub's event loop reads and copies every downloaded byte, and saturates while the process uses under two
 cores. Granian can send a file range from its own threads, but opens the path later, and reports neither the end nor an
 error. Admission, pacing, byte counts, draining, revocation and the reaction to a read error all relied on those reports.
 
@@ -103,4 +106,5 @@ stream. With `--cold`, that changed the loop's cost from 1.69-1.84 to 1.52-1.81 
 
 1. Whole files above 4 MiB and decoded downloads still stream.
 2. The simulator has no paths, so it always streams. Only tests on real files and sockets cover native responses.
-3. Arriving files, and those of relays, are opened for each range.
+3. Arriving files, and those of relays, are opened for each range. A relay streams a compressed file whose download has ended.
+4. A range costs the event loop 0.6 ms, against a target of 0.2.

@@ -1,7 +1,7 @@
 # What the soak test found
 
 No test ran a node for more than a few minutes, so a slow leak could not show. `python -m benchmarks.soak` does;
-[Testing](../docs/testing.md#the-soak-test) has its load and its rule. The runs below are single runs on an 8-core
+[Testing](../benchmarks/soak/README.md) has its load and its rule. The runs below are single runs on an 8-core
 virtual machine with one ext4 disk.
 
 ## The rule

@@ -1,12 +1,13 @@
 # The transfer planner
 
-**Status.** `replayhub.transfer` is on main, and no node uses it. The branch `planner` wires it in for downloads. Every
-figure here is from a model or from simulated time. Nothing was measured on real links.
+**Status.** Every node uses `replayhub.transfer` for its downloads, [uploads](range-uploads.md), [batches](small-segments.md) and
+[relays](relays.md). Every figure here is from a model or from simulated time, with the planner as first written.
+[Performance](../docs/performance.md) has those of real links.
 
 ## Problem
 
 At a full-size peak with a hub lost, 0.2.0 needs 18.7 s at p50 and 52 s at p99, because hub links are full. A prototype
-with 12 relays needed 1.25 and 10.3 s, but it was told its link rates and had no faults. The product also keeps a slow hub
+with 12 relays needed 1.25 and 10.3 s, but it was told its link rates and had no faults. 0.2.0 also keeps a slow hub
 whose rate has become its baseline, restarts uploads at byte 0, and uses one connection on a lossy link. The
 [first block layer](block-transfers-not-landed.md) mixed its policy with I/O, so each guess cost a run on many machines.
 
@@ -82,31 +83,21 @@ Each row is one `--without` option. Peak figures are the p99 of seed 21 with rel
 - **Avoiding a hub after one broken connection** restarted uploads elsewhere whenever a proxy closed its tunnels: 53 s against 33.
 - **Races that always repeated the overdue range** cost 21% of a download after the link had slowed down. Uploads still pay that.
 
-## The driver, on the branch `planner`
+## The driver
 
 `node/range_downloader.py` executes the instructions for prefetch, pulls, cache fills and repair. `IncomingSegment` writes
-ranges as they arrive, and hashes them in order. `node/source_load.py` and the old download loop are deleted.
+ranges as they arrive, and hashes them in order. The first version failed three existing tests, which delayed its landing:
 
-Three existing tests are strict expected failures there, and block its landing:
-
-| Test | Limit | Result |
+| Test | Limit | First result |
 |---|---|---|
-| A backlog from hubs of 10, 5 and 100 MB/s, three downloads at a time | 26 s | 37 s. A download waits for its last ranges from the slow hubs. |
-| Every hub becomes slow | No repeated byte | 21%. A race for the last ranges repeats them; the old loop resumed at an offset. |
-| A suspension at 4 Mbit/s | 25% of the segment | 26%. The outstanding ranges finish. |
+| A backlog from hubs of 10, 5 and 100 MB/s, three downloads at a time | 26 s | 37 s. A download waited for its last ranges from the slow hubs. |
+| Every hub becomes slow | No repeated byte | 21%. A race for the last ranges repeated them; the old loop resumed at an offset. |
+| A suspension at 4 Mbit/s | 25% of the segment | 26%. The outstanding ranges finished. |
 
-It also lacks:
+What the model assumed of senders exists: [native sending](native-sending.md), and [fair queueing](send-window.md) with
+priorities, quick refusals and a header for the wait.
 
-- **A measurement.** Hubs still stream through Python, and now get 20 requests for each segment. Expect it to be slower until they send natively.
-- `wait_seconds` from hubs, so a wait for a cache fill looks like a slow hub. Hubs neither refuse after 0.35 s nor know a request's priority.
-- `Priority.MOVE`: all repair has `RESTORATION`, and it writes through the page cache, where it used direct I/O.
-- Hedging and suspension behind a proxy that ignores `Range`, where a node falls back to whole files.
+## What remains
 
-## Remaining plan
-
-1. **Native sending**, with fair queueing among clients, the order of `benchmarks/transfer_model/nodes.py`, refusal after
-   `REFUSAL_SECONDS`, and a header for `wait_seconds`. Then measure the driver at full size. A hub admits 8 downloads for each
-   client, and the planner opens up to 16.
-2. **Relays:** pass them in `AddTransfer`, with channels and credentials of their own.
-3. **Range uploads** [have landed](range-uploads.md).
-4. **Batches:** a route for several small files. Prefetch must then give the planner its backlog, not three segments at a time.
+- Hubs request all repair with `Priority.RESTORATION`, moves included. Only relays use `Priority.MOVE`.
+- Behind a proxy that ignores `Range`, a node requests whole files, without races or suspension.
