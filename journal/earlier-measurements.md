@@ -232,6 +232,17 @@ Nor was the storm run behind a fair queue such as fq_codel, or a policer that dr
 
 [Comparison](../docs/comparison.md) has the summary and the stores' configurations.
 
+| Figure | Target | Result |
+|---|---|---|
+| One 40 MB save | 2x the best peer | 2.1x Garage, within the noise; **missed** against SeaweedFS, 1.7x |
+| Upload throughput, 8 clients | 2x | **Missed:** 1.5x Garage, 0.9x SeaweedFS |
+| A save behind 150 readers | 2x | 3.4x Garage, 4.0x SeaweedFS, for a burst of saves |
+| `publish` to "saved" | 2x the time of three durable writes | **Missed:** 2.2x |
+| TLS CPU per GB; throughput on four cores | 1.2x nginx's; 10 Gbit/s | 1.09x; 16.5 Gbit/s |
+| Round p99 against list-and-download | 10x | 11.6x SeaweedFS, 12.4x Garage |
+| Load at equal p99, against mirrors | 2x | **Missed:** 1.3x Garage, at most 0.7x SeaweedFS |
+| Round p99 when a node is killed | 2x | **Missed:** 0.9x Garage, 1.2x SeaweedFS |
+
 A 32-core AMD EPYC VM with 128 GiB, loopback, and **one ext4 virtual disk for all nodes**, whose speed varied
 [over tenfold](write-path.md#three-sites-seemed-slower-than-one), so each throughput is measured on a new store.
 Each store has three storage nodes and starts empty. Objects are new random bytes, and each is read back and hashed.

@@ -34,3 +34,41 @@ after the prune and the restart. With 8 reserved cores it does not (kill at 82 s
 | Maximum (s) | 0.46 | 0.53 | 0.68 | 0.64 | 0.70 | 0.65 | 0.82 | 0.87 |
 
 This is one run, of later code. CPU starvation is the likely cause: the schedule is fixed, so lateness accumulates.
+
+## Method of the five conditions
+
+Every run starts its own 4 hubs and 4 site nodes as processes, with one learner at each site. Sites 1 and 3 are fast: they
+run 32 rounds, on `bright-peak` and from the midpoint on `bright-ramp`. Sites 2 and 4 run 8 rounds, on the dark tasks. A round
+publishes 50 episodes, about 200 kB. Every learner has 2 MB of replay and takes 6,400 gradient steps of 64 rows. It is
+tested on all four tasks at its own site; the pooled learner is tested at every site.
+
+The faults condition kills and restarts two hubs in turn, and partitions the fast sites and their hubs from the slow ones
+for 16 s, across the change of tasks. In each run, caps and one operator's prune removed 61 of the 80 segments, and 207 to
+217 of the 240 possible deliveries took place. Hubs that reach their cap during the partition refuse uploads, which then
+wait in the sites' outboxes. The slowest round took 16 s.
+
+## At 40 sites and 150 agents
+
+One run each, with 6 hubs. All promise checks passed.
+
+| Command | Segments | Deliveries | Final error | Round turnaround |
+|---|---|---|---|---|
+| `replayhub experiment --condition sharing --seeds 1 --hubs 6 --sites 40 --agents 150 --round-interval 12s` | 3,000 | 447,000 | 0.29; worst task 0.48 | median 175 ms, p99 698 ms, max 1,256 ms |
+| `replayhub demo --sites 40 --agents 150 --duration 232s` (a hub is killed and restarted) | 750 | 111,749 | 0.3 to 0.7 by task | median 221 ms, max 865 ms |
+
+## Sampling from a long history
+
+`python -m benchmarks.sampling` measures the index behind `Reader.sample_segments`, without HTTP or payloads, on 2 million
+segments of 24 tasks and 40 sites.
+
+| Operation | Cost |
+|---|---|
+| Building the index, which a site does once, in the background | 6.7 s, in steps of at most 9 ms |
+| Memory, with SQLite's page cache | 19 MB |
+| A sample of 16 segments | median 1.2 ms, max 1.8 ms |
+| A sample of 4,096 segments | median 44 ms, max 76 ms |
+
+## Hardware
+
+All figures come from one 32-core AMD EPYC virtual machine, over loopback. The runs were concurrent, on separate cores: 6
+for the five-seed experiment (with `--jobs 5`), 18 for the 40-site experiment, and 8 for the demo and then the index.

@@ -40,11 +40,12 @@ NON_MESSAGE_ROUTES = {
 def read_access_table(node_role):
     """Return the allowed roles by route."""
     section = DOCUMENT_PATH.read_text().split(f"### Routes of a {node_role}\n")[1].split("\n#")[0]
-    assert f"| Route | {' | '.join(ROLES)} |" in section
-    return {
-        route: [role for role, cell in zip(ROLES, cells.split("|"), strict=True) if cell.strip() == "yes"]
-        for route, cells in re.findall(r"^\| `(.+?)` \|(.*)\|$", section, re.MULTILINE)
-    }
+    table = {}
+    for names, routes in re.findall(r"^\| ([a-z, ]+) \| (`.+`) \|$", section, re.MULTILINE):
+        roles = {"anyone": ROLES, "nobody": []}.get(names, names.split(", "))
+        for route in re.findall(r"`(.+?)`", routes):
+            table[route if " " in route else f"POST /v1/{route}"] = roles
+    return table
 
 
 def list_subclasses(parent):

@@ -3,6 +3,10 @@
 Those buffers are rings of the shape (step, environment, ...). Segments have the columns `observation`, `action`,
 `reward`, `next_observation`, `terminated` and `truncated`, with each environment's rows contiguous and in time order.
 A segment has the actions that the environment executed. The library stores those of a `Box` space scaled to [-1, 1].
+
+To tell the rows apart, the adapter wraps `add` of the library's buffer classes, and keeps 26 bytes for each step. An
+import pads its last step to `n_envs` rows, so the adapter also wraps `sample`, which then skips the padding, as an
+export does. A `/` in an observation key becomes `%2F` in its column's name.
 """
 
 import copy

@@ -1,4 +1,27 @@
-"""The checks of `replayhub doctor`. Each finding that needs attention names its remedy."""
+"""The checks of `replayhub doctor`. Each finding that needs attention names its remedy.
+
+The checks:
+
+- `reachability`, `proxy`, `trust`. Error: The kit cannot reach a node, or a node reaches no hub. Warning: A node misses
+  some hubs, or a site has not reported for 5 minutes.
+- `credential`. Error: It is refused or has expired. Warning: It expires within 14 days, or the site is suspended.
+- `disk`. Error: Less than 500 MB is free for the segments or the catalog. Warning: A hub fills within 14 days, or a
+  site lacks the space for its `outbox_size`.
+- `copies`. Error: A segment has fewer than two reachable copies, or is lost. A hub is still counting its copies, or
+  cannot check or repair them. A site lists a segment that only removed hubs listed. Either kit checks this.
+- `bandwidth`. Error: A site downloads more slowly than the network publishes.
+- `lag`. Warning: A site is silent, or its downloads or outbox are over 30 s behind.
+- `relay`. Warning: A site cannot reach a relay, or has `relay_listen` without the operator's grant.
+- `saving`. Error: No two connected hubs accept segments.
+- `clock`. Error: A clock is wrong by over a minute.
+- `state`, `outbox`. Error: An unsaved segment is lost or unreadable, or keeps failing. A site cannot mirror its
+  cursors. Warning: A node is starting or recovering, or a schema holds segments back.
+
+The rate that a site needs is the last day's mean output of the other sites, in its `prefetch_tasks`. Once it is 30 s
+behind, the rate at which its backlog arrived counts instead, if that is higher. Its own rate is measured over its last
+5 minutes of downloading, and is at most its `download_rate_limit`. No test traffic is sent, so a new site has no rate
+until it has downloaded 8 MB, or for 2 s.
+"""
 
 import time
 from collections.abc import Iterator

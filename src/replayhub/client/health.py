@@ -1,4 +1,23 @@
-"""Combines the statuses of all nodes into one report, and names what needs attention."""
+"""Combines the statuses of all nodes into one report, and names what needs attention.
+
+`status --check` fails on these problems:
+
+- A hub does not answer within `--timeout` (3 s), or cannot reach a running peer.
+- A hub has replicas without a confirmed second copy on a reachable hub, or is still counting copies after a start or a
+  change of hubs.
+- A hub cannot list a directory of replicas, its scrub or repair has failed for 10 s, or its disk has stalled for 30 s.
+- A hub's replicas exceed its `storage_cap`, or the segments exceed caps that lack consent.
+- A node is starting, is recovering, has damaged catalog rows, or has less than 500 MB of free disk space.
+- A site's downloads or outbox are further behind than `--max-lag` (5 min).
+- A site's last report is more than 5 minutes old, or a joined site has had no valid report for that long. One that has
+  reported before fails at once, as after `site reissue`. Suspended sites are exempt.
+- Saving has stopped: no two connected hubs accept segments, or a site has been unable to save one for 10 s.
+- A site has lost an unsaved segment, cannot read one, or holds one that may be discarded.
+- A node cannot create or delete segment files.
+- A site cannot mirror its cursors, or a hub keeps a replica that it cannot list.
+- The clock of a hub, a site or this host differs from the network's time by over a minute.
+- A site's link cannot keep up with the network's output, or a schema holds segments in its outbox.
+"""
 
 import time
 from collections.abc import Callable, Iterable, Iterator

@@ -1,4 +1,21 @@
-"""Selects the segments of a prune, and prunes exactly those."""
+"""Selects the segments of a prune, and prunes exactly those.
+
+Any selector other than bare IDs needs a complete catalog, so the hub first syncs with all members but one. Hubs that
+are starting or recovering do not count, and none is skipped that has not synced since a removal with
+`--abandon-last-copies`, or has not answered since the start of another hub. Otherwise the command prunes what it found,
+names the hubs that it lacks and exits with 1, in a dry run too. `--site` needs an answer from every member, because an
+interrupted upload can have a single copy. With `--older-than`, it does not look for such uploads.
+
+Besides that:
+
+- `prune --site` also exits with 1 and prints IDs if hubs keep interrupted uploads of the site, of the selected tasks
+  and agents. Prune those too. `--until` applies to their latest arrival at a hub, by its clock. `--older-than` matches
+  none.
+- With any selectors, it does so for matching segments that only removed hubs and sites list, and, without
+  `--older-than`, for matching uploads that a schema refuses.
+- After a removal with `--abandon-last-copies`, or any removal by 0.1.0, it also exits with 1 until every site has
+  reported or is revoked. With `--older-than`, it leaves such a site's segments to a later run.
+"""
 
 import contextlib
 import itertools

@@ -1,4 +1,9 @@
-"""Publishes segments, and follows them until they are saved."""
+"""Publishes segments, and follows them until they are saved.
+
+Each publication has its own status, and only a prune changes `"saved"`. A repeat of a saved segment is `"queued"` until
+two hubs have confirmed it again, because it may be the only intact copy. If the site loses its database after that, and
+neither the receipt nor `flush` has seen it, they raise `NotFoundError`: publish it again.
+"""
 
 import contextlib
 from collections.abc import Mapping

@@ -1,4 +1,8 @@
-"""Loads files into memory that the kernel never reads from the file again, so that one hash of it stays valid."""
+"""Loads files into memory that the kernel never reads from the file again, so that one hash of it stays valid.
+
+Loading 40 MB takes 2.8 ms locked and 14 ms copied (`python -m benchmarks.client_memory`, on one core of a busy AMD EPYC
+machine).
+"""
 
 import ctypes
 import io

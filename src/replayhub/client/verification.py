@@ -1,4 +1,9 @@
-"""Audits the catalogs and replicas of a running network."""
+"""Audits the catalogs and replicas of a running network.
+
+A hub rebuilds a catalog with a damaged page, so that check runs first, on one hub at a time. Unless all hubs are ready
+and in sync, it only reports the damage. If it fails, `verify` stops there. Records are checked against their checksums,
+and compared in pages with another hub's.
+"""
 
 import itertools
 import math

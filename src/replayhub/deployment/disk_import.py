@@ -1,4 +1,14 @@
-"""Returns to the network the segments and prunes whose only copy is on the disk of a removed hub."""
+"""Returns to the network the segments and prunes whose only copy is on the disk of a removed hub.
+
+The import exits with 1 for a directory or catalog that it cannot read, each segment without a file that only the disk's
+catalog lists, and each file that no catalog lists, or lists only under the agent `replayhub-repair`. It names each
+added site, site reissue, access change and schema change that only the disk has, and exits with 1 until you repeat or
+replace it.
+
+A prune by selectors misses segments that only removed hubs list. The import names and skips such segments if they match
+the selectors of a prune since the removal, or if their site is suspended or revoked, or has been since the hub last
+synced. So it does not undo a recall. It also skips them while absent hubs may know of such a prune.
+"""
 
 import contextlib
 import shutil

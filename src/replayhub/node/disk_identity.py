@@ -3,6 +3,23 @@
 The disk records the commit count at which each of its processes started. So it can tell whether a version that another
 node has seen belongs to its own history, or to a branch that a rollback has discarded. Commit counts alone cannot: a
 rolled-back disk reaches the same counts again.
+
+A rollback that keeps `marker` valid is found only if a hub that answers has seen the later state. Such rollbacks are
+snapshots, directories that were moved back, and in-place restores of a backup taken within 0.25 s of a killed node's
+last commit. On a file system without birth times, so is a copy that gets the same inode numbers. Every reachable hub
+sees each start and recovery. A site's best hub sees its commits within about 1 s, and that hub's peers 1 s later. A
+hub's peers store its state within about 1 s of a change to its records or replicas. So a site misses a rollback only if
+no hub saw the later state, or if just one did, has reached no fully joined peer since, and does not answer. The site
+recovers when that hub returns, or when a running agent shows it the later state. After 1,000 offline starts, only
+commit counts are compared.
+
+A site asks all hubs but one, or else starts from a majority. A hub asks all others. Hubs relay the question to hubs
+that the node cannot reach. An added hub that has yet to join does not delay a site's check. It delays a hub's until it
+starts.
+
+The check of the owner misses foreign data that names no owner because release 0.1.0 wrote it, if it is a hub's files
+beside a damaged database (they stay unlisted, and fail `status --check`), if it is only a site's `segments/` beside a
+database of that release, or if every hub that answers has lost its disk or holds the same foreign catalog.
 """
 
 import hmac

@@ -1,4 +1,15 @@
-"""Executes the upload instructions of a transfer planner: it sends a stored file's ranges, and its commit."""
+"""Executes the upload instructions of a transfer planner: it sends a stored file's ranges, and its commit.
+
+The sender starts again at the next hub:
+
+- At once, if the hub refuses, or its connections fail twice in a row.
+- After 0.5 s (longer on a slow link), if another hub takes an overdue range first, or the hub does not answer a commit.
+- After 0.5 s (longer if commits are usually slow), if the hub reports a write that waits for its disk.
+- After 2.5 s, plus 5 ms for each decoded MB, if the hub answers, but does not finish.
+- After 0.5 s, if a probe of 256 KiB shows that another hub would finish four times sooner.
+
+A hub that lost is the last choice for the second copy.
+"""
 
 import asyncio
 import contextlib

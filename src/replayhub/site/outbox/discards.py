@@ -1,4 +1,25 @@
-"""Deletes unsaved segments on request, and keeps a restored backup from uploading them."""
+"""Deletes unsaved segments on request, and keeps a restored backup from uploading them.
+
+A discard needs a prune in these cases:
+
+- The segment may have reached a hub: its upload had started, it was queued before the site's last start, it is listed
+  or no longer queued, or the site has not caught up with a hub since that start.
+- No majority of the hubs stores the discard: the site is cut off, suspended or recovering, or has already made 10,000
+  discards.
+
+With selectors, `discard` first prints the selected IDs to standard error. Selectors also match earlier discards that
+need a prune, interrupted ones included, so a repeat exits with 1 until those are pruned or published again. If the
+site's database was full or is lost, repeat the command with the IDs. `--task` and `--held` cannot match an unreadable
+or missing file, nor `--agent`, `--since` and `--until` a file whose record is lost. The command names such a file and
+exits with 1, and the site holds it until it is discarded by ID or published again.
+
+If the site cannot list `segments/publications` or `segments/discards`, it delivers segments, but uploads none and
+finishes no recovery. It refuses `publish`, `flush` and the `outbox` commands, and `status` names the directory, until
+it can.
+
+The site keeps all its discards in `data/segments`. Hubs copy them from their peers, with the site's last report,
+whenever a hub starts, joins or leaves, so they outlast the hubs' disks while the site is down.
+"""
 
 import asyncio
 import contextlib
