@@ -1,30 +1,24 @@
-"""Assembles a hub from its parts, and states who may call what."""
+"""Assembles a hub from its parts."""
 
 import contextlib
-import functools
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 import msgspec
 
-from replayhub.catalog.settings import Role, Setting
+from replayhub.catalog.settings import Setting
 from replayhub.catalog.vectors import count_missing
 from replayhub.concurrency import repeat_forever
 from replayhub.errors import UnavailableError
 from replayhub.hub.auth.authentication import Authenticator
 from replayhub.hub.auth.authorization import act_for_principal
-from replayhub.hub.catalog import audit_log
 from replayhub.hub.catalog.anti_entropy import AntiEntropy
-from replayhub.hub.catalog.catalog_requests import CatalogRequests
 from replayhub.hub.catalog.conflict_resolution import ConflictResolver
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.catalog.removal_syncs import RemovalSyncs
-from replayhub.hub.catalog.schema_requests import SchemaRequests
 from replayhub.hub.membership import changes
-from replayhub.hub.membership.recall_requests import RecallRequests
 from replayhub.hub.quorum.quorum_sync import QuorumSync
-from replayhub.hub.quorum.site_starts import SiteStarts
 from replayhub.hub.quorum.voter_changes import VoterChanges
 from replayhub.hub.recovery.disk_gossip import DiskGossip
 from replayhub.hub.recovery.disk_states import ProgressFilter
@@ -44,12 +38,12 @@ from replayhub.hub.replication.unavailable_lists import UnavailableLists
 from replayhub.hub.replication.upload import UploadReceiver
 from replayhub.hub.replication.upload_completion import UploadCompleter
 from replayhub.hub.retention import enforcer
+from replayhub.hub.routes import HUBS, OPERATORS, SITES, create_routes
 from replayhub.hub.sites.credential_requests import CredentialRequests
 from replayhub.hub.sites.relay_registry import RelayRegistry
 from replayhub.hub.sites.report_replication import ReportReplicator
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.hub.task_monitor import TaskMonitor
-from replayhub.hub.transfer.batch_reads import BatchReader
 from replayhub.hub.transfer.segment_reads import SegmentReads
 from replayhub.hub.transfer.upload_requests import UploadRequests
 from replayhub.node.base import Node
@@ -64,17 +58,11 @@ from replayhub.store.volume import Chunk
 from replayhub.transfer.events import Direction
 from replayhub.transfer.flow_control import LONG_TARGET_DELAY_SECONDS
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.messages import access, admin, batch, quorum, recovery, replication, safety, status, sync
+from replayhub.transport.messages import replication, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
-from replayhub.transport.messages.relay import AnnounceRelay, ListRelays
-from replayhub.transport.messages.retention import AcceptCapPrune, ConfirmCurrentCaps, PrepareCapPrune
 from replayhub.transport.send_scheduler import SendScheduler
-from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, Route, SegmentSource
+from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, SegmentSource
 
-HUBS: tuple[Role, ...] = ("hub",)
-SITES: tuple[Role, ...] = ("site",)
-INVITEES: tuple[Role, ...] = ("invitee",)
-OPERATORS: tuple[Role, ...] = ("operator",)
 STALL_CHECK_INTERVAL_SECONDS = 1.0
 FULL_CATALOG_REASON = "cannot store new records, because the disk of its catalog is full"
 
@@ -140,7 +128,7 @@ class Hub(Node):
             self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
         )
         self.membership = changes.Membership(
-            self, self.author, self.replicas, self.sync, self.surveyor, self._handle_get_status
+            self, self.author, self.replicas, self.sync, self.surveyor, self.handle_get_status
         )
         self.scheduler = SendScheduler()
         disk_runners = (self.durable_files.incoming_runner, self.database.runner)
@@ -148,98 +136,8 @@ class Hub(Node):
             environment, self.catalog, self.authenticator, self.uploads, self.scheduler, self.start_task, disk_runners
         )
         self.reads = SegmentReads(self, self.replicas, self.scheduler)
-        self.routes = self._create_routes()
-
-    def _create_routes(self) -> dict[type[Request[Any]], Route]:
-        schemas = SchemaRequests(self.author)
-        credentials = self.access = CredentialRequests(self, self.author)
-        catalog = CatalogRequests(self, self.author, self.sync, self.check_may_list)
-        recalls = RecallRequests(self, self.author, self.replicas.index, self.reports)
-        batches = BatchReader(
-            self,
-            self.reads,
-            self.catalog,
-            self.durable_files,
-            self.cache,
-            self.fetcher,
-            self.scheduler,
-            self.environment.run_blocking,
-        )
-        starts = SiteStarts(self.catalog, self.disk, self.quorum, self.author, self.reports, self.report_copier)
-        serve = self._create_serving_route
-        return {
-            batch.ReadSegmentBatch: Route(HUBS + SITES, batches.handle_read, needs_readiness=False),
-            sync.Ping: Route(HUBS + SITES + OPERATORS, self.handle_ping, needs_readiness=False),
-            sync.Sync: Route(HUBS + SITES, self.sync.handle_sync, needs_readiness=False),
-            sync.GetRecords: serve(HUBS + SITES, catalog.handle_get_records),
-            sync.GetRangeHashes: serve(HUBS + SITES, catalog.handle_get_range_hashes),
-            recovery.GetRemovalSync: Route(SITES, self.removal_syncs.handle_get),
-            recovery.SwapDiskState: Route(HUBS + SITES, self.disk_gossip.states.handle_swap),
-            recovery.RelayDiskInquiry: Route(SITES, self.disk_gossip.handle_inquiry),
-            recovery.ExchangeDiskEvidence: Route(HUBS, self.disk_gossip.handle_exchange),
-            replication.SurveyReplicas: Route(HUBS, self.surveyor.handle_survey),
-            replication.VouchForReplicas: Route(HUBS, self._handle_vouch),
-            replication.AcquireReplicas: Route(HUBS, self.surveyor.handle_acquire),
-            replication.ReadSmallReplicas: Route(HUBS, self.surveyor.handle_read_small),
-            replication.ReportSettled: Route(HUBS, self.surveyor.handle_settled_report),
-            replication.ListUnavailableSegments: serve(HUBS + SITES + OPERATORS, self.unavailable_lists.handle_list),
-            quorum.JoinQuorum: Route(HUBS, self.quorum.handle_join),
-            quorum.ConfirmChanges: Route(OPERATORS, self.quorum.handle_confirm, needs_readiness=False),
-            quorum.ReadSiteState: serve(SITES, starts.handle_read),
-            quorum.StoreSeal: serve(SITES, starts.handle_store_seal),
-            quorum.ConfirmSiteEpoch: serve(SITES, starts.handle_confirm_epoch),
-            ConfirmCurrentCaps: Route(HUBS, self.retention.caps.handle_confirm_caps),
-            PrepareCapPrune: Route(HUBS, self.retention.quorum.handle_prepare),
-            AcceptCapPrune: Route(HUBS, self.retention.handle_accept_prune),
-            replication.ReportCorruption: serve(HUBS + SITES, self.handle_corruption_report),
-            replication.AbortUpload: Route(
-                HUBS + SITES + OPERATORS, self.upload_requests.partial_uploads.handle_abort, needs_readiness=False
-            ),
-            AnnounceRelay: serve(SITES, self.relays.handle_announce),
-            ListRelays: serve(SITES, self.relays.handle_list),
-            replication.RegisterSite: serve(SITES, self.reports.handle_register),
-            replication.StoreSiteReport: serve(SITES, self.reports.handle_store),
-            replication.GetSiteReport: Route(SITES, self.reports.handle_get),
-            replication.CopySiteReport: Route(HUBS, self.reports.handle_copy, needs_readiness=False),
-            status.GetStatus: Route(HUBS + SITES + OPERATORS, self._handle_get_status, needs_readiness=False),
-            status.ListSegments: Route(SITES + OPERATORS, catalog.handle_list, needs_readiness=False),
-            admin.LookUpSegments: serve(OPERATORS, catalog.handle_look_up),
-            admin.CatchUpCatalog: serve(OPERATORS, catalog.handle_catch_up),
-            admin.PruneSegments: serve(OPERATORS, catalog.handle_prune),
-            admin.ListUnlistedReplicas: Route(OPERATORS, recalls.handle_list_unlisted),
-            admin.ListRefusedReplicas: Route(OPERATORS, recalls.handle_list_refused),
-            admin.ListAbandonedSegments: Route(OPERATORS, recalls.handle_list_abandoned),
-            admin.RecordPruneSelectors: Route(OPERATORS, recalls.handle_record_selectors),
-            admin.ListPruneSelectors: Route(OPERATORS, recalls.handle_list_selectors),
-            admin.GetPrunePropagation: serve(OPERATORS, catalog.handle_get_propagation),
-            safety.SetSchema: serve(OPERATORS, schemas.handle_set),
-            safety.SetSchemaPolicy: serve(OPERATORS, schemas.handle_set_policy),
-            admin.AuditCatalog: Route(OPERATORS, catalog.handle_audit),
-            admin.ScrubCatalog: Route(OPERATORS, catalog.handle_scrub),
-            admin.ScrubReplicas: Route(OPERATORS, self.scrubber.handle_scrub),
-            admin.VerifyCopies: Route(OPERATORS, self.surveyor.handle_verify_copies),
-            admin.CountCopies: Route(OPERATORS, self.surveyor.handle_count_copies),
-            access.InviteSite: Route(OPERATORS, credentials.handle_invite),
-            access.JoinSite: Route(INVITEES, credentials.handle_join),
-            access.SetSiteAccess: serve(OPERATORS, credentials.handle_set_access),
-            access.RenewToken: serve(HUBS + SITES, credentials.handle_renew),
-            access.ReplaceOperatorToken: Route(OPERATORS, credentials.handle_replace_operator_token),
-            access.ListAuditEvents: Route(OPERATORS, functools.partial(audit_log.handle_list_events, self.catalog)),
-            admin.ListSettings: Route(OPERATORS, self.membership.handle_list_settings, needs_readiness=False),
-            admin.AddHub: Route(OPERATORS, self.membership.handle_add_hub, needs_readiness=False),
-            admin.CancelDrain: Route(OPERATORS, self.membership.handle_cancel_drain),
-            admin.RemoveHub: Route(OPERATORS, self.membership.handle_remove_hub, needs_readiness=False),
-        }
-
-    def _create_serving_route(self, roles: tuple[Role, ...], handle: Callable[..., Awaitable[Any]]) -> Route:
-        """Return a route that a recovering hub answers after its complete read. No answer may prove an absence."""
-
-        async def handle_if_serving(principal: Principal, request: Request[Any]) -> Any:
-            if principal.role != "hub":
-                self.check_serving()
-            return await handle(principal, request)
-
-        return Route(roles, handle_if_serving, needs_readiness=False)
+        self.access = CredentialRequests(self, self.author)
+        self.routes = create_routes(self)
 
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
         progress = ProgressFilter(lambda: (self.sync.get_stored_heads(), self.replicas.index.get_stored_bytes()))
@@ -403,12 +301,12 @@ class Hub(Node):
     async def verify_durable_file(self, segment_id: str) -> None:
         await self.replicas.verify_replica(segment_id, should_decompress=True)
 
-    async def _handle_vouch(self, principal: Principal, request: replication.VouchForReplicas) -> replication.Holdings:
+    async def handle_vouch(self, principal: Principal, request: replication.VouchForReplicas) -> replication.Holdings:
         if not self.rollback_check.is_complete:
             raise UnavailableError(f"Hub {self.name} has yet to ask another hub whether its disk was rolled back.")
         return await self.surveyor.handle_vouch(principal, request)
 
-    async def _handle_get_status(self, principal: Principal, _request: status.GetStatus) -> status.HubStatus:
+    async def handle_get_status(self, principal: Principal, _request: status.GetStatus) -> status.HubStatus:
         groups = self.replicas.index.list_groups()
         held = [group for group in groups if group.state == ReplicaState.HELD]
         peer_disks = {(link.name, link.state.disk.generation) for link in self.links.list_reachable() if link.state}

@@ -7,7 +7,8 @@ from pathlib import Path
 from typing import Any
 
 from replayhub.concurrency import repeat_forever
-from replayhub.hub.hub import HUBS, OPERATORS, Hub
+from replayhub.hub.hub import Hub
+from replayhub.hub.routes import HUBS, OPERATORS
 from replayhub.monitoring.metrics import NodeMetrics
 from replayhub.monitoring.segment_usage import SegmentUsage
 from replayhub.monitoring.traffic import CHECK_INTERVAL_SECONDS, TrafficMeter
