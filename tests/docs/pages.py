@@ -6,7 +6,12 @@ from pathlib import Path
 from markdown_it import MarkdownIt
 
 ROOT = Path(__file__).parents[2]
-PAGE_NAMES = ["README.md", "CHANGELOG.md", "src/replayhub/RULES.md", *sorted(f"docs/{path.name}" for path in ROOT.glob("docs/*.md"))]
+PAGE_NAMES = [
+    "README.md",
+    "CHANGELOG.md",
+    "src/replayhub/RULES.md",
+    *sorted(f"docs/{path.name}" for path in ROOT.glob("docs/*.md")),
+]
 
 
 def parse_page(path):
