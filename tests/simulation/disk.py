@@ -100,6 +100,9 @@ class SimulatedFile:
         previous = self._inode.data
         self._inode.data = b"".join([previous[:offset].ljust(offset, b"\0"), data, previous[offset + len(data) :]])
 
+    def write_chunks(self, offset, chunks):
+        self.write(offset, b"".join(chunks))
+
     def duplicate(self):
         return self
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 from pathlib import Path
 
@@ -117,7 +118,8 @@ def test_ranges_in_any_order_are_verified_and_damaged_ones_replaced(tmp_path, is
                 follower = asyncio.create_task(collect_chunks(follow_chunks(0, size)))
                 for start in generator.sample(list(ranges), len(ranges)):
                     is_damaged = start // range_bytes == damaged_index
-                    await incoming.write_range(start, bytes(range_bytes) if is_damaged else ranges[start])
+                    view = memoryview(bytes(range_bytes) if is_damaged else ranges[start])
+                    await incoming.write_range(start, view[:7], view[7:300_000], view[300_000:])
                 if damaged_index is None:
                     await incoming.verify_ranges()
                     assert await follower == data
@@ -133,3 +135,11 @@ def test_ranges_in_any_order_are_verified_and_damaged_ones_replaced(tmp_path, is
 
     asyncio.run(transfer_segment())
     assert next(tmp_path.rglob(segment_id)).read_bytes() == data
+
+
+def test_short_write_of_chunks_is_continued(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "pwritev", lambda descriptor, chunks, offset: os.pwrite(descriptor, chunks[0][:2], offset))
+    file = DiskVolume(tmp_path, is_durable=False).create_temporary_file()
+    file.write_chunks(1, [b"abc", memoryview(b"de")])
+    assert file.read(0, 10) == b"\0abcde"
+    file.close()

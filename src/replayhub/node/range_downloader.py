@@ -38,6 +38,8 @@ WHOLE_FILE_SECONDS = 600.0  # After a proxy has ignored `Range`, downloads reque
 WHOLE_FILE_PASS_COUNT = 2
 MAX_PAUSED_WINDOW_BYTES = 4 * 1024 * 1024  # That of a link of 160 Mbit/s.
 
+_Step = tuple[events.Instruction, list[Chunk]] | Exception
+
 
 class _RangeIgnoredError(Exception):
     """A proxy answered a request for a range with the whole file."""
@@ -58,6 +60,16 @@ class _RangeBuffer:
     is_interrupted: bool = False  # A hub's response has begun, and not ended.
     wait_seconds: float = 0.0  # As the sender reported it.
 
+    def slice_chunks(self, start: int, stop: int) -> list[Chunk]:
+        """Return views of the bytes between two offsets of the file. A copy would take half of the loop's time."""
+        views: list[Chunk] = []
+        offset = self.start
+        for chunk in self.chunks:
+            if view := memoryview(chunk)[max(0, start - offset) : max(0, stop - offset)]:
+                views.append(view)
+            offset += len(chunk)
+        return views
+
 
 @dataclass(eq=False)
 class SegmentDownload:
@@ -71,7 +83,7 @@ class SegmentDownload:
     links: dict[str, HubLink] = field(default_factory=dict)
     relays: dict[str, RelayLink] = field(default_factory=dict)
     errors: dict[str, ReplayHubError] = field(default_factory=dict)  # The latest of each hub.
-    steps: deque[tuple[events.Instruction, bytes] | Exception] = field(default_factory=deque)  # Executed in order.
+    steps: deque[_Step] = field(default_factory=deque)  # Executed in order.
     range_tasks: dict[int, "asyncio.Task[None]"] = field(default_factory=dict)
     buffers: dict[int, _RangeBuffer] = field(default_factory=dict)  # What each outstanding range has received.
     partial_blocks: dict[int, _RangeBuffer] = field(default_factory=dict)  # By start, from interrupted ranges.
@@ -85,7 +97,7 @@ class SegmentDownload:
     def get_progress(self) -> int:
         return min(self.size, self.accepted_bytes + sum(buffer.byte_count for buffer in self.buffers.values()))
 
-    def add_step(self, step: tuple[events.Instruction, bytes] | Exception) -> None:
+    def add_step(self, step: _Step) -> None:
         self.steps.append(step)
         self.changed.notify()
 
@@ -187,14 +199,14 @@ class RangeDownloader:
             if isinstance(step, Exception):
                 raise step
             match step:
-                case events.WriteRange(version=version, start=start), data:
+                case events.WriteRange(version=version, start=start), chunks:
                     if version not in files:
                         creation = download.destination.create_incoming(version.size)
                         files[version], download.size = await resources.enter_async_context(creation), version.size
                         files[version].record_etag(version.tag.removeprefix("etag "))
                     download.incoming = files[version]
                     download.changed.notify()
-                    await files[version].write_range(start, data)
+                    await files[version].write_range(start, *chunks)
                 case events.VerifyFile(version=version), _:
                     is_correct = await self._publish_file(download, files[version])
                     self._driver.submit_events(events.FileVerified(download, is_correct))
@@ -207,7 +219,7 @@ class RangeDownloader:
         """On a fast link, the window's queue is short, and an upload is slow for another reason."""
         return self.planner.links[Direction.DOWNLOAD].window_bytes < MAX_PAUSED_WINDOW_BYTES and download.is_suspended
 
-    async def _wait_for_step(self, download: SegmentDownload) -> tuple[events.Instruction, bytes] | Exception:
+    async def _wait_for_step(self, download: SegmentDownload) -> _Step:
         while True:
             transfer = self.planner.transfers.get(download)
             if transfer and transfer.is_paused != self._should_pause(download):
@@ -238,9 +250,8 @@ class RangeDownloader:
             case events.CancelRange(range_id=range_id):
                 self._forget_range(range_id).cancel()
             case events.WriteRange(key=SegmentDownload() as download, range_id=range_id, start=start, stop=stop):
-                buffer = download.buffers[range_id]
                 download.accepted_bytes += stop - start
-                download.add_step((instruction, b"".join(buffer.chunks)[start - buffer.start : stop - buffer.start]))
+                download.add_step((instruction, download.buffers[range_id].slice_chunks(start, stop)))
             case events.ReportCorruption(key=SegmentDownload() as download, peer=peer):
                 if peer in download.relays:
                     logger.warning("Relay %s sent damaged bytes for segment %s, and is avoided.", peer, download.id)
@@ -250,7 +261,7 @@ class RangeDownloader:
                 events.VerifyFile(key=SegmentDownload() as download)
                 | events.EndTransfer(key=SegmentDownload() as download)
             ):
-                download.add_step((instruction, b""))
+                download.add_step((instruction, []))
 
     def _forget_range(self, range_id: int) -> "asyncio.Task[None]":
         """The planner has had the range's whole blocks written. Keep the rest for the next request of that block.
@@ -261,7 +272,7 @@ class RangeDownloader:
         buffer = download.buffers.pop(range_id)
         if buffer.is_interrupted and (byte_count := buffer.byte_count % BLOCK_BYTES):
             start = buffer.start + buffer.byte_count - byte_count
-            chunk = b"".join(buffer.chunks)[-byte_count:]
+            chunk = b"".join(buffer.slice_chunks(start, start + byte_count))
             download.partial_blocks[start] = _RangeBuffer(start, [chunk], byte_count, buffer.version)
         return download.range_tasks.pop(range_id)
 
@@ -421,4 +432,4 @@ def _get_version(response: Download) -> Version:
 
 
 def _count_queued_bytes(download: SegmentDownload) -> int:
-    return sum(len(step[1]) for step in download.steps if not isinstance(step, Exception))
+    return sum(sum(map(len, step[1])) for step in download.steps if not isinstance(step, Exception))

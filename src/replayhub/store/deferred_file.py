@@ -3,6 +3,8 @@
 The bytes are forwarded from memory before the file exists, so the next hop does not wait for this node's disk.
 """
 
+from collections.abc import Sequence
+
 from replayhub.errors import StorageFullError
 from replayhub.store.volume import Chunk, DiskError, TemporaryFile, Volume
 
@@ -45,6 +47,9 @@ class DeferredFile(MemoryFile):
     def write(self, offset: int, data: Chunk) -> None:
         self.content[offset : offset + len(data)] = data
         self._open_file().write(offset, data)
+
+    def write_chunks(self, offset: int, chunks: Sequence[Chunk]) -> None:
+        self.write(offset, b"".join(chunks))
 
     def duplicate(self) -> MemoryFile:
         return MemoryFile(self.content)

@@ -7,7 +7,7 @@ import logging
 import mmap
 import os
 import shutil
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -125,6 +125,11 @@ class DiskTemporaryFile(DiskFile):
             raise
 
     @translate_os_errors()
+    def read(self, offset: int, length: int) -> Chunk:
+        """Without read-ahead, which would fill the holes between the written ranges with zeroed pages."""
+        return os.pread(self._file.fileno(), length, offset)
+
+    @translate_os_errors()
     def write(self, offset: int, data: Chunk) -> None:
         written_bytes = 0
         if self._direct_file and isinstance(data, memoryview) and len(data) == BLOCK_BYTES:
@@ -132,6 +137,11 @@ class DiskTemporaryFile(DiskFile):
             written_bytes = os.pwrite(self._direct_file.fileno(), data, offset)
         while written_bytes < len(data):
             written_bytes += os.pwrite(self._file.fileno(), memoryview(data)[written_bytes:], offset + written_bytes)
+
+    @translate_os_errors()
+    def write_chunks(self, offset: int, chunks: Sequence[Chunk]) -> None:
+        if (written_bytes := os.pwritev(self._file.fileno(), chunks, offset)) < sum(map(len, chunks)):
+            self.write(offset + written_bytes, b"".join(chunks)[written_bytes:])  # It raises if the disk is full.
 
     @translate_os_errors()
     def duplicate(self) -> DiskFile:

@@ -132,12 +132,12 @@ class IncomingSegment:
         finally:
             await self._writer.wait_for_writes()
 
-    async def write_range(self, start: int, data: bytes) -> None:
+    async def write_range(self, start: int, *chunks: Chunk) -> None:
         """An alternative to `receive`: write disjoint ranges in any order, one at a time, then call `verify_ranges`.
 
         Bytes are hashed in order: from memory if they are next, and otherwise from the file, once the gap is filled.
         """
-        stop = start + len(data)
+        stop = start + sum(map(len, chunks))
         self._range_stops[start] = stop
         hashed_stop = self.received_bytes
         while self._is_hashing_ranges and hashed_stop in self._range_stops:
@@ -146,9 +146,10 @@ class IncomingSegment:
         self._is_completing = hashed_stop == self.size
 
         def write_and_hash() -> None:
-            self._file.write(start, data)
+            self._file.write_chunks(start, chunks)
             if is_next:
-                self._verifier.update(data)
+                for chunk in chunks:
+                    self._verifier.update(chunk)
                 self._hash_file(stop, hashed_stop)
 
         try:

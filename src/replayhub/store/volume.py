@@ -4,7 +4,7 @@ Except for `open_*`, `get_*`, `duplicate` and `read_cached`, methods block and r
 A write that the disk cannot hold raises StorageFullError. Other failures raise DiskError.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple, Protocol, Self
 
 from replayhub.errors import UnavailableError
@@ -48,6 +48,9 @@ class TemporaryFile(ReadableFile, Protocol):
 
     def write(self, offset: int, data: Chunk) -> None:
         """Writes may run concurrently. A memoryview must be the start of a block from `allocate_block`, or smaller."""
+
+    def write_chunks(self, offset: int, chunks: Sequence[Chunk]) -> None:
+        """Write up to 1,024 consecutive chunks of any alignment through the page cache, without joining them."""
 
     def duplicate(self) -> ReadableFile:
         """Return a handle that also reads later writes, and stays valid after this one is closed."""
