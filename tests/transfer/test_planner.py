@@ -225,3 +225,27 @@ def test_invalid_transfer_is_rejected(event):
     driver.submit_events(create_transfer("x"))
     with pytest.raises(ValueError, match="unused key and a positive size"):
         driver.submit_events(event)
+
+
+def test_hub_that_has_refused_a_transfer_gets_one_of_its_ranges_until_it_sends_one():
+    """It may be waiting for the bytes itself, and a relay's own ranges have no other limit."""
+    driver = Driver()
+    driver.submit_events(create_transfer(hubs=HUBS[:1], relays=RELAYS[:1]))
+    driver.fail_ranges(Failure.BUSY)
+    driver.submit_events(delay_seconds=0.3)
+    assert len(driver.list_ranges()) == 1
+    driver.complete_ranges()
+    assert len(driver.list_ranges()) > 1
+
+
+def test_waits_and_refusals_at_a_hub_reduce_the_requests_but_not_their_size():
+    driver = Driver()
+    driver.submit_events(*(create_transfer(key, hubs=HUBS[:1]) for key in range(20)))
+    for _ in range(4):
+        driver.complete_ranges()
+    for _ in range(10):
+        completions = [RangeCompleted(part.id, Version("etag", SIZE), 0.3) for part in driver.list_ranges()]
+        driver.submit_events(*completions, delay_seconds=0.32)
+    driver.fail_ranges(Failure.BUSY)
+    driver.submit_events(delay_seconds=0.3)
+    assert [part.stop - part.start for part in driver.list_ranges()] == [RANGE_BYTES]

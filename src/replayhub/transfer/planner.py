@@ -198,6 +198,7 @@ class Planner:
 
     def _complete_range(self, attempt: Attempt, event: RangeCompleted) -> None:
         transfer, route = attempt.transfer, attempt.route
+        transfer.refusing.discard(route)
         if event.disk_seconds > transfer.get_disk_timeout_seconds(self.links[transfer.direction], route):
             self._set_suspicion(route, transfer.direction, True)
         elif not attempt.is_overdue and self._now >= route.penalty_end_time:
@@ -274,6 +275,7 @@ class Planner:
             self.links[transfer.direction].reset_window()  # Else ranges that outlast each connection never shrink.
         if failure is Failure.BUSY:
             route.record_refusal(self._now)
+            transfer.refusing.add(route)
             transfer.diversion_time = self._now
         elif transfer.failure_counts[route] > 1:  # A proxy may have closed the connections to a healthy peer.
             route.retry_time = self._now + RETRY_SECONDS

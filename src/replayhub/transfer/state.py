@@ -94,6 +94,7 @@ class Transfer:
         self.versions: dict[Route, Version] = {}
         self.excluded: set[Route] = set()
         self.used_hubs: set[Route] = set()
+        self.refusing: set[Route] = set()  # Their latest answer was a refusal, so they may still lack the bytes.
         self.failure_counts: Counter[Route] = Counter()
         self.failure_ids: dict[Route, int] = {}  # Attempts with a higher ID began after the last failure.
         self.verifying: Assembly | None = None
@@ -155,9 +156,12 @@ class Transfer:
         if self.is_small:
             return RANGE_BYTES
         max_bytes = link.get_range_bytes(route)
-        if not self.is_upload:
+        if not self.is_upload and route not in self.refusing:
             return max_bytes
-        if sum(attempt.route is route for attempt in self.attempts.values()) >= UPLOAD_REQUEST_COUNT:
+        request_count = sum(attempt.route is route for attempt in self.attempts.values())
+        if not self.is_upload:
+            return 0 if request_count else max_bytes
+        if request_count >= UPLOAD_REQUEST_COUNT:
             return 0
         # Alignment splits some ranges, and a file of a few MB should still need only one round trip.
         share_bytes = self.leader.version.size / (UPLOAD_REQUEST_COUNT - 2) + BLOCK_BYTES
