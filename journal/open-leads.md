@@ -1,7 +1,7 @@
 # Open leads
 
 Model testers left these leads open. Each comes from reading the code, unless it says otherwise.
-The other open bugs are in the README's [known issues](../README.md#known-issues).
+The other open bugs are in the README's [known issues](../docs/known-issues.md).
 
 ## Reproduced, but without a test
 

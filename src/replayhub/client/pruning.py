@@ -6,11 +6,10 @@ are starting or recovering do not count, and none is skipped that has not synced
 names the hubs that it lacks and exits with 1, in a dry run too. `--site` needs an answer from every member, because an
 interrupted upload can have a single copy. With `--older-than`, it does not look for such uploads.
 
-Besides that:
+The command has further reasons to fail:
 
 - `prune --site` also exits with 1 and prints IDs if hubs keep interrupted uploads of the site, of the selected tasks
-  and agents. Prune those too. `--until` applies to their latest arrival at a hub, by its clock. `--older-than` matches
-  none.
+  and agents. `--until` applies to their latest arrival at a hub, by its clock. `--older-than` matches none.
 - With any selectors, it does so for matching segments that only removed hubs and sites list, and, without
   `--older-than`, for matching uploads that a schema refuses.
 - After a removal with `--abandon-last-copies`, or any removal by 0.1.0, it also exits with 1 until every site has

@@ -2,7 +2,7 @@
 
 Each publication has its own status, and only a prune changes `"saved"`. A repeat of a saved segment is `"queued"` until
 two hubs have confirmed it again, because it may be the only intact copy. If the site loses its database after that, and
-neither the receipt nor `flush` has seen it, they raise `NotFoundError`: publish it again.
+neither the receipt nor `flush` has seen it, they raise `NotFoundError`.
 """
 
 import contextlib

@@ -2,7 +2,8 @@
 
 A hub rebuilds a catalog with a damaged page, so that check runs first, on one hub at a time. Unless all hubs are ready
 and in sync, it only reports the damage. If it fails, `verify` stops there. Records are checked against their checksums,
-and compared in pages with another hub's.
+and compared in pages with another hub's. It fails if no other hub compares a hub's records, if a hub does not catch up
+within 10 s, or if hubs differ on a record without a majority. Hubs repair such a tie once all of them answer.
 """
 
 import itertools

@@ -2,8 +2,8 @@
 
 The import exits with 1 for a directory or catalog that it cannot read, each segment without a file that only the disk's
 catalog lists, and each file that no catalog lists, or lists only under the agent `replayhub-repair`. It names each
-added site, site reissue, access change and schema change that only the disk has, and exits with 1 until you repeat or
-replace it.
+added site, site reissue, access change and schema change that only the disk has, and exits with 1 until the operator
+repeats or replaces it.
 
 A prune by selectors misses segments that only removed hubs list. The import names and skips such segments if they match
 the selectors of a prune since the removal, or if their site is suspended or revoked, or has been since the hub last

@@ -1,9 +1,9 @@
 """Renews a running node's token and TLS certificate. Each step replaces one file atomically, so a crash is harmless.
 
 A node writes `token.next`, registers its hash, and changes to it once every hub accepts it, or once half of the old
-token's lifetime has passed (for a hub, after a day's uptime). A crash at any step loses nothing, and neither does a
-wrong `issuer.key`. While a wrong clock makes new tokens look expired, the node keeps its token and retries at growing
-intervals of up to a day. A node with 100 unexpired tokens may add one in 30 days.
+token's lifetime has passed (for a hub, after a day's uptime). A wrong `issuer.key` loses nothing. While a wrong clock
+makes new tokens look expired, the node keeps its token and retries at growing intervals of up to a day. A node with 100
+unexpired tokens may add one in 30 days.
 """
 
 import asyncio

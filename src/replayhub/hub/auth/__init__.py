@@ -1,10 +1,9 @@
 """Who a token belongs to, and on whose authority a grant is made.
 
-`kit reissue` ratifies the grants that its hub knows when it completes, and voids none before. A grant that you made
-with the old kit on the other side of a partition is void too; repeat it. A void hub that has started, which needs
-`ca.key`, drains before its removal, and stays if that drain is cancelled. If one token was replaced on both sides, the
-earlier completed `kit reissue` by the hubs' clocks wins. After a partition, read `replayhub audit`, which lists void
-changes as well.
+`kit reissue` ratifies the grants that its hub knows when it completes, and voids none before. A grant that was made
+with the old kit on the other side of a partition is void too. A void hub that has started, which needs `ca.key`, drains
+before its removal, and stays if that drain is cancelled. If one token was replaced on both sides, the earlier completed
+`kit reissue` by the hubs' clocks wins.
 
 A starting or restored hub makes no change, exchanges no segment, and exchanges no record on a token alone, until it has
 synced with a peer. It waits up to 1 s for all peers to answer, and ignores any hub that one of them has removed.

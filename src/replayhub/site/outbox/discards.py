@@ -9,9 +9,9 @@ A discard needs a prune in these cases:
 
 With selectors, `discard` first prints the selected IDs to standard error. Selectors also match earlier discards that
 need a prune, interrupted ones included, so a repeat exits with 1 until those are pruned or published again. If the
-site's database was full or is lost, repeat the command with the IDs. `--task` and `--held` cannot match an unreadable
-or missing file, nor `--agent`, `--since` and `--until` a file whose record is lost. The command names such a file and
-exits with 1, and the site holds it until it is discarded by ID or published again.
+site's database was full or is lost, a repeat needs the IDs. `--task` and `--held` cannot match an unreadable or missing
+file, nor `--agent`, `--since` and `--until` a file whose record is lost. The command names such a file and exits with
+1, and the site holds it until it is discarded by ID or published again.
 
 If the site cannot list `segments/publications` or `segments/discards`, it delivers segments, but uploads none and
 finishes no recovery. It refuses `publish`, `flush` and the `outbox` commands, and `status` names the directory, until
