@@ -22,7 +22,8 @@ def parse_body_length(get_header: Callable[[str], str | None]) -> int:
 
 def parse_file_size(get_header: Callable[[str], str | None], start: int, stop: int | None, length: int) -> int:
     """Return the size in `Content-Range`. Raise ValueError unless a body of `length` bytes is the requested range."""
-    match = re.fullmatch(rf"bytes {start}-{start + length - 1}/([0-9]{{1,20}})", get_header("content-range") or "")
-    if not match or start + length != min(size := int(match[1]), stop or size):
+    byte_range, _, size_text = (get_header("content-range") or "").partition("/")
+    is_valid = byte_range == f"bytes {start}-{start + length - 1}" and re.fullmatch(r"[0-9]{1,20}", size_text)
+    if not is_valid or start + length != min(size := int(size_text), stop or size):
         raise ValueError(f"its Content-Range does not match the {length} bytes at offset {start}")
     return size
