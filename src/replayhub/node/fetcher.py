@@ -7,7 +7,8 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Add
 from replayhub.errors import AuthenticationError, NotFoundError, ReplayHubError, SegmentPrunedError, UnavailableError
-from replayhub.node.range_downloader import DownloadDestination, RangeDownloader, SegmentDownload
+from replayhub.node.download_state import DownloadDestination, SegmentDownload
+from replayhub.node.range_downloader import RangeDownloader
 from replayhub.node.transfer_driver import TaskStarter
 from replayhub.store.cache import SegmentCache
 from replayhub.store.incoming import IncomingSegment

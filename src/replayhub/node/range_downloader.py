@@ -4,11 +4,9 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 
-from replayhub.concurrency import KeyedLock, RateLimiter, Signal, cancel_tasks, get_time
+from replayhub.concurrency import KeyedLock, RateLimiter, cancel_tasks, get_time
 from replayhub.errors import (
     InvalidRequestError,
     RangeNotSatisfiableError,
@@ -18,6 +16,7 @@ from replayhub.errors import (
     UnreachableError,
 )
 from replayhub.node.batch_downloader import BatchDownloader, BatchStore
+from replayhub.node.download_state import RangeBuffer, SegmentDownload, Step
 from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.meters import DownloadMeter
@@ -38,68 +37,9 @@ WHOLE_FILE_SECONDS = 600.0  # After a proxy has ignored `Range`, downloads reque
 WHOLE_FILE_PASS_COUNT = 2
 MAX_PAUSED_WINDOW_BYTES = 4 * 1024 * 1024  # That of a link of 160 Mbit/s.
 
-_Step = tuple[events.Instruction, list[Chunk]] | Exception
-
 
 class _RangeIgnoredError(Exception):
     """A proxy answered a request for a range with the whole file."""
-
-
-@dataclass(frozen=True)
-class DownloadDestination:
-    create_incoming: Callable[[int], contextlib.AbstractAsyncContextManager[IncomingSegment]]  # Takes the size.
-    publish: Callable[[IncomingSegment], Awaitable[None]]
-
-
-@dataclass(eq=False, slots=True)
-class _RangeBuffer:
-    start: int
-    chunks: list[Chunk] = field(default_factory=list)
-    byte_count: int = 0
-    version: Version | None = None
-    is_interrupted: bool = False  # A hub's response has begun, and not ended.
-    wait_seconds: float = 0.0  # As the sender reported it.
-
-    def slice_chunks(self, start: int, stop: int) -> list[Chunk]:
-        """Return views of the bytes between two offsets of the file. A copy would take half of the loop's time."""
-        views: list[Chunk] = []
-        offset = self.start
-        for chunk in self.chunks:
-            if view := memoryview(chunk)[max(0, start - offset) : max(0, stop - offset)]:
-                views.append(view)
-            offset += len(chunk)
-        return views
-
-
-@dataclass(eq=False)
-class SegmentDownload:
-    id: str
-    destination: DownloadDestination
-    priority: Priority
-    suspension_conditions: list[Callable[[], bool]] = field(default_factory=list)  # One for each caller.
-    transferred_bytes: int = 0  # Including repeated ones.
-    incoming: IncomingSegment | None = None  # The file that was written last.
-    changed: Signal = field(default_factory=Signal)
-    links: dict[str, HubLink] = field(default_factory=dict)
-    relays: dict[str, RelayLink] = field(default_factory=dict)
-    errors: dict[str, ReplayHubError] = field(default_factory=dict)  # The latest of each hub.
-    steps: deque[_Step] = field(default_factory=deque)  # Executed in order.
-    range_tasks: dict[int, "asyncio.Task[None]"] = field(default_factory=dict)
-    buffers: dict[int, _RangeBuffer] = field(default_factory=dict)  # What each outstanding range has received.
-    partial_blocks: dict[int, _RangeBuffer] = field(default_factory=dict)  # By start, from interrupted ranges.
-    accepted_bytes: int = 0
-    size: int = 0
-
-    @property
-    def is_suspended(self) -> bool:
-        return bool(self.suspension_conditions) and all(condition() for condition in self.suspension_conditions)
-
-    def get_progress(self) -> int:
-        return min(self.size, self.accepted_bytes + sum(buffer.byte_count for buffer in self.buffers.values()))
-
-    def add_step(self, step: _Step) -> None:
-        self.steps.append(step)
-        self.changed.notify()
 
 
 class RangeDownloader:
@@ -219,7 +159,7 @@ class RangeDownloader:
         """On a fast link, the window's queue is short, and an upload is slow for another reason."""
         return self.planner.links[Direction.DOWNLOAD].window_bytes < MAX_PAUSED_WINDOW_BYTES and download.is_suspended
 
-    async def _wait_for_step(self, download: SegmentDownload) -> _Step:
+    async def _wait_for_step(self, download: SegmentDownload) -> Step:
         while True:
             transfer = self.planner.transfers.get(download)
             if transfer and transfer.is_paused != self._should_pause(download):
@@ -245,7 +185,7 @@ class RangeDownloader:
                 for part in instruction.ranges:  # Files that are too large for a batch, or not for the cache.
                     download = part.key
                     assert isinstance(download, SegmentDownload)
-                    self._range_owners[part.id], download.buffers[part.id] = download, _RangeBuffer(part.start)
+                    self._range_owners[part.id], download.buffers[part.id] = download, RangeBuffer(part.start)
                     download.range_tasks[part.id] = asyncio.create_task(self._fetch_range(download, instruction, part))
             case events.CancelRange(range_id=range_id):
                 self._forget_range(range_id).cancel()
@@ -273,7 +213,7 @@ class RangeDownloader:
         if buffer.is_interrupted and (byte_count := buffer.byte_count % BLOCK_BYTES):
             start = buffer.start + buffer.byte_count - byte_count
             chunk = b"".join(buffer.slice_chunks(start, start + byte_count))
-            download.partial_blocks[start] = _RangeBuffer(start, [chunk], byte_count, buffer.version)
+            download.partial_blocks[start] = RangeBuffer(start, [chunk], byte_count, buffer.version)
         return download.range_tasks.pop(range_id)
 
     def _report_damage(self, download: SegmentDownload, link: HubLink) -> None:
@@ -294,7 +234,7 @@ class RangeDownloader:
     async def _fetch_range(self, download: SegmentDownload, request: events.SendRequest, part: events.Range) -> None:
         start_time = get_time()
         # A slow disk must not let received ranges accumulate in memory.
-        await download.changed.wait_until(lambda: _count_queued_bytes(download) < MAX_ROUTE_BYTES)
+        await download.changed.wait_until(lambda: download.count_queued_bytes() < MAX_ROUTE_BYTES)
         wait_seconds = get_time() - start_time
         try:
             receive_range = self._receive_from_relay if request.peer in download.relays else self._receive_from_hub
@@ -385,7 +325,7 @@ class RangeDownloader:
         return _get_version(response)
 
     async def _fill_buffer(
-        self, download: SegmentDownload, response: Download, part: events.Range, buffer: _RangeBuffer
+        self, download: SegmentDownload, response: Download, part: events.Range, buffer: RangeBuffer
     ) -> None:
         self.planner.record_progress(part.id, version := _get_version(response), buffer.byte_count)
         async with contextlib.aclosing(self._meter_chunks(download, response, buffer)) as chunks:
@@ -397,7 +337,7 @@ class RangeDownloader:
 
     async def _download_whole_file(self, download: SegmentDownload, link: HubLink) -> None:
         """Behind a proxy that ignores `Range`, nothing can be resumed, so nothing is suspended or hedged either."""
-        buffer = download.buffers[-1] = _RangeBuffer(0)
+        buffer = download.buffers[-1] = RangeBuffer(0)
         try:
             async with (
                 link.channel.get_segment(download.id, priority=download.priority) as response,
@@ -416,7 +356,7 @@ class RangeDownloader:
             del download.buffers[-1]
 
     async def _meter_chunks(
-        self, download: SegmentDownload, response: Download, buffer: _RangeBuffer
+        self, download: SegmentDownload, response: Download, buffer: RangeBuffer
     ) -> AsyncGenerator[Chunk, None]:
         async with self.meter.measure_transfer():
             async for chunk in response.chunks:
@@ -429,7 +369,3 @@ class RangeDownloader:
 
 def _get_version(response: Download) -> Version:
     return Version(f"etag {response.etag}", response.size)
-
-
-def _count_queued_bytes(download: SegmentDownload) -> int:
-    return sum(sum(map(len, step[1])) for step in download.steps if not isinstance(step, Exception))

@@ -14,8 +14,8 @@ from replayhub.hub.replicas.index import Replica, ReplicaIndex, ReplicaState
 from replayhub.hub.replicas.unreadable_files import UnreadableFiles
 from replayhub.hub.retention.overcommit import is_overrun_allowed
 from replayhub.node.base import Node
+from replayhub.node.download_state import DownloadDestination
 from replayhub.node.fetcher import TYPICAL_SEGMENT_BYTES
-from replayhub.node.range_downloader import DownloadDestination
 from replayhub.segment.header import SegmentHeader, validate_size
 from replayhub.store import small_segments
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader

@@ -11,9 +11,9 @@ from replayhub.catalog.database import Transaction
 from replayhub.catalog.records import Add
 from replayhub.concurrency import get_time
 from replayhub.errors import NotFoundError
+from replayhub.node.download_state import SegmentDownload
 from replayhub.node.environment import Environment
 from replayhub.node.fetcher import SegmentFetcher
-from replayhub.node.range_downloader import SegmentDownload
 from replayhub.site.relay.discovery import is_relayed
 from replayhub.site.relay.retained_files import RetainedFiles, open_incoming
 from replayhub.store.chunks import create_chunk_reader, create_range_locator
