@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import os
 import random
 from pathlib import Path
 
@@ -135,11 +134,3 @@ def test_ranges_in_any_order_are_verified_and_damaged_ones_replaced(tmp_path, is
 
     asyncio.run(transfer_segment())
     assert next(tmp_path.rglob(segment_id)).read_bytes() == data
-
-
-def test_short_write_of_chunks_is_continued(tmp_path, monkeypatch):
-    monkeypatch.setattr(os, "pwritev", lambda descriptor, chunks, offset: os.pwrite(descriptor, chunks[0][:2], offset))
-    file = DiskVolume(tmp_path, is_durable=False).create_temporary_file()
-    file.write_chunks(1, [b"abc", memoryview(b"de")])
-    assert file.read(0, 10) == b"\0abcde"
-    file.close()

@@ -138,10 +138,10 @@ class DiskTemporaryFile(DiskFile):
         while written_bytes < len(data):
             written_bytes += os.pwrite(self._file.fileno(), memoryview(data)[written_bytes:], offset + written_bytes)
 
-    @translate_os_errors()
     def write_chunks(self, offset: int, chunks: Sequence[Chunk]) -> None:
-        if (written_bytes := os.pwritev(self._file.fileno(), chunks, offset)) < sum(map(len, chunks)):
-            self.write(offset + written_bytes, b"".join(chunks)[written_bytes:])  # It raises if the disk is full.
+        for chunk in chunks:  # One `pwritev` of 2 MiB costs more CPU (journal/receiving-cost.md).
+            self.write(offset, chunk)
+            offset += len(chunk)
 
     @translate_os_errors()
     def duplicate(self) -> DiskFile:

@@ -50,7 +50,7 @@ class TemporaryFile(ReadableFile, Protocol):
         """Writes may run concurrently. A memoryview must be the start of a block from `allocate_block`, or smaller."""
 
     def write_chunks(self, offset: int, chunks: Sequence[Chunk]) -> None:
-        """Write up to 1,024 consecutive chunks of any alignment through the page cache, without joining them."""
+        """Write consecutive chunks without joining them. Each must be smaller than a block."""
 
     def duplicate(self) -> ReadableFile:
         """Return a handle that also reads later writes, and stays valid after this one is closed."""
