@@ -191,15 +191,27 @@ async def test_unused_window_does_not_grow_and_an_idle_sender_sends_no_probe():
 
 
 @run_simulated
-async def test_upload_finds_a_shorter_queue_and_an_endless_one_does_not_starve_downloads():
+async def test_upload_finds_a_queue_of_about_a_round_trip_and_an_endless_one_does_not_starve_downloads():
     sender = ModelSender(HUB_RATE)
     sender.start_controller(0.06)
     sender.start_clients(SITES)
-    await sender.measure_rate(2, warm_up_seconds=2)
-    usual_seconds = statistics.mean(sender.backlog_seconds)
     with sender.scheduler.prioritize_upload():
-        assert await sender.measure_rate(5, warm_up_seconds=0.5) > 0.95 * HUB_RATE
-    assert statistics.mean(sender.backlog_seconds) < 0.7 * usual_seconds
+        assert await sender.measure_rate(5, warm_up_seconds=2) > 0.95 * HUB_RATE
+    assert statistics.mean(sender.backlog_seconds) < 0.08
+
+
+@run_simulated
+async def test_stall_of_the_host_does_not_lower_the_rate_afterwards():
+    sender = ModelSender(HUB_RATE)
+    peers = sender.start_controller(0.06)
+    sender.start_clients(SITES, max_rate=60e6, round_trip_seconds=0.06)
+    await asyncio.sleep(2)
+    for peer in peers:
+        peer.actual_seconds += 0.2
+    sender.link_rate /= 2
+    await asyncio.sleep(4)
+    sender.link_rate = HUB_RATE
+    assert await sender.measure_rate(1) > 0.85 * HUB_RATE
 
 
 def start_readers(scheduler):

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from replayhub.concurrency import gather_all, get_time
 from replayhub.node.links import HubLink, call_each
 from replayhub.transport.messages.sync import Ping
-from replayhub.transport.send_scheduler import MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, UPLOAD_WINDOW_FACTOR, SendScheduler
+from replayhub.transport.send_scheduler import MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, SendScheduler
 
 PROBE_INTERVAL_SECONDS = 0.06
 PROBE_TIMEOUT_SECONDS = 0.5
@@ -29,6 +29,7 @@ MIN_QUEUE_SECONDS = 0.02  # What the smallest window holds beyond a round trip.
 RELAY_QUEUE_SECONDS = 0.12
 LONG_QUEUE_SECONDS = 0.1  # Beyond the smallest window's queue, it shows that the link has become slower.
 MAX_STALL_SECONDS = 1.5  # A shorter delay may be a stall of this host, so the measured rates still count.
+MIN_SLOWDOWN_FACTOR = 3  # After a smaller fall of the rate, the old samples are left to expire.
 INCREASE_FACTOR = 1.4  # With no delay. It falls to 1 at the target.
 DECREASE_FACTOR = 0.88
 
@@ -58,6 +59,8 @@ class WindowController:
         await asyncio.sleep(start_time + PROBE_INTERVAL_SECONDS - get_time())
         scheduler.measure_backlog()  # It updates `delivered_bytes`.
         self._deliveries.append((scheduler.delivered_bytes - start_bytes, get_time() - start_time))
+        delivered_bytes, seconds = map(sum, zip(*self._deliveries, strict=True))
+        rate = delivered_bytes / seconds
         # The farthest peer stands for a remote client.
         round_trip_seconds = max((link.round_trip_seconds for link in self._list_peers()), default=0.0)
         target_seconds = TARGET_DELAY_SECONDS + JITTER_FRACTION * round_trip_seconds
@@ -68,15 +71,14 @@ class WindowController:
             self._short_queue_time = get_time()
         if get_time() > self._short_queue_time + MAX_STALL_SECONDS:
             window_bytes *= DECREASE_FACTOR * LONG_QUEUE_SECONDS / queue_seconds
-            self._rates.clear()
+            if rate < max(self._rates, default=0) / MIN_SLOWDOWN_FACTOR:
+                self._rates.clear()
         elif queue_seconds > target_seconds:
             window_bytes *= DECREASE_FACTOR
         elif scheduler.blocked_count > blocked_count:  # An unused window does not grow.
             window_bytes *= INCREASE_FACTOR ** max(0.0, 1 - delay_seconds / target_seconds)
-        delivered_bytes, seconds = map(sum, zip(*self._deliveries, strict=True))
-        self._rates.append(delivered_bytes / seconds)
+        self._rates.append(rate)
         min_bytes = max(self._rates) * (round_trip_seconds + self._min_queue_seconds)
-        min_bytes *= UPLOAD_WINDOW_FACTOR if scheduler.upload_count else 1
         scheduler.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, min_bytes, window_bytes))
 
     async def _measure_queue_delay(self) -> float:

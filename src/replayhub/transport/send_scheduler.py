@@ -32,7 +32,6 @@ MAX_WINDOW_BYTES = 128 * RANGE_BYTES
 MAX_CLIENT_FRACTION = 1 / 3
 STALL_SECONDS = 0.5  # A response counts with at most what it delivers in this time, because it uses no more link.
 GRACE_SECONDS = 0.05  # Until then, its rate is unknown.
-UPLOAD_WINDOW_FACTOR = 0.7
 POLL_SECONDS = 0.004
 MAX_UNPOLLED_COUNT = 64
 MAX_BURST_SECONDS = 0.01
@@ -147,9 +146,7 @@ class SendScheduler:
 
     @contextlib.contextmanager
     def prioritize_upload(self) -> Iterator[None]:
-        """Uploads take no turns. A full window shrinks at once, and grows again only if the link has room."""
-        if not self.upload_count and self._flows:
-            self.window_bytes = max(MIN_WINDOW_BYTES, UPLOAD_WINDOW_FACTOR * self.window_bytes)
+        """Uploads take no turns, and streams pause for them. A smaller window would not shorten them."""
         self.upload_count += 1
         self._upload_pause.start_pause()
         try:
