@@ -32,7 +32,22 @@ compare only within a table.
 | Granian collects an uploaded range and calls Python once | The hubs' loops took 4.06 and 4.01 against 4.71 and 4.34, side by side, and the sites' 1.94 and 1.83 against 2.09 and 1.81. So it gains about 7%. |
 
 The last option shows no progress within a range. If a link slowed down until a range took 30 s, the hub would abort an
-upload that today continues. It needs another sign of progress first, such as the socket's `TCP_INFO`.
+upload that today continues. It needs another sign of progress first, such as the socket's `TCP_INFO`. Its code is
+`experiments/single_batch_uploads.patch`.
 
 **Wrong guess.** One system call for a range was expected to be cheaper than four. The probable cause, which was not
 verified, is that the page cache then takes 2 MiB folios, which a virtual machine has returned to its host.
+
+## Beside 0.2.0
+
+| CPU s/GB, three alternating runs | Sites | Their loops | Hubs | Their loops | All seven nodes |
+|---|---|---|---|---|---|
+| 0.2.0 | 4.55, 4.53, 4.44 | 1.16, 1.22, 1.06 | 7.92, 8.07, 7.42 | 2.90, 2.93, 2.66 | 14.5, 14.6, 13.7 |
+| 696dc98 | 5.06, 5.91, 5.48 | 2.06, 2.39, 2.16 | 9.79, 10.61, 9.96 | 3.44, 3.88, 3.59 | 17.0, 19.0, 17.7 |
+| **394a846** | 2.93, 2.94, 3.70 | 1.14, 1.14, 1.49 | 8.56, 8.18, 10.86 | 2.99, 2.83, 3.94 | 13.6, 13.2, 17.1 |
+
+In the last run the publishing site, whose work did not change, also took 23% more. 394a846 includes other changes of that hour.
+
+A receiving site takes 0.64 to 0.83 of 0.2.0's CPU. **All nodes together take 0.90 to 1.25, so the aim of 0.7 is missed.**
+Granian's and pyreqwest's threads take 3.6 to 4.6 s/GB at the hubs, and a hub's loop has a flat profile: the largest
+parts are SQLite, the checks of the token and the metrics, with about 5% each. Refusals and relays were not measured.
