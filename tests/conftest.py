@@ -25,11 +25,12 @@ def create_network(tmp_path):
 
 @pytest.fixture
 def start_network(create_network):
-    """Like `create_network`, and the function returns once every node is ready."""
+    """Like `create_network`, and the function returns once every node is ready and reaches every hub."""
 
     def start_network(*arguments, **options):
         network = create_network(*arguments, **options)
         network.start_nodes()
+        network.wait_until_connected()
         return network
 
     return start_network
@@ -40,6 +41,7 @@ def shared_network(tmp_path_factory):
     """One network for all tests of a module that inject no fault."""
     with Network(tmp_path_factory.mktemp("network"), hub_count=3, site_count=2) as network:
         network.start_nodes()
+        network.wait_until_connected()
         yield network
 
 

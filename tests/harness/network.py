@@ -113,6 +113,15 @@ class Network(LocalNetwork):
                 stack.enter_context(hub.pause_background_checks())
             yield
 
+    def wait_until_connected(self):
+        """Wait until every link to a hub is up, and every hub has completed its rollback check.
+
+        A ready node may still be backing off from a hub that started later, and then acts as if that hub were down.
+        """
+        for node in self.nodes.values():
+            wait_until(lambda node=node: all(link.is_up for link in node.get_status().links))
+        wait_until(lambda: not any(hub.get_status().unanswered_hubs for hub in self.hubs))
+
     def wait_until_settled(self, segment_ids):
         """Wait until the running hubs have no repair to do, and exactly two replica files of each segment."""
         wait_until(
