@@ -1,6 +1,8 @@
 """P5: a pruned segment never reappears."""
 
+import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -203,17 +205,25 @@ def test_transfer_in_flight_does_not_resurrect_it(start_network, transfer):
     segment, kept_ids = save_segments(network, 8_000_000)
     receiver = network.sites[1] if transfer == "download" else network.hubs[1]
     network.throttle_links([receiver], network.hubs, 200_000)
+
+    def is_receiving_large_segment():
+        with contextlib.suppress(FileNotFoundError):  # The file of a small segment was renamed.
+            return any(path.stat().st_size > 100_000 for path in receiver.list_temporary_files())
+
+    with ThreadPoolExecutor(1) as executor:
+        if transfer == "download":  # A pull lasts for as long as its download makes progress.
+            pull = executor.submit(list, network.open_agent("learner", receiver.name).pull(timeout=60))
+        else:
+            receiver.wipe_data()
+            receiver.restart("--rebuild")
+        wait_until(is_receiving_large_segment)
+
+        prune_segment(network.hubs[0], segment.id)
+        network.wait_until_listed(kept_ids)
+        network.heal_links()
+
     if transfer == "download":
-        list(network.open_agent("learner", receiver.name).pull(timeout=0.2))
-    else:
-        receiver.wipe_data()
-        receiver.restart("--rebuild")
-    wait_until(lambda: all(map(receiver.find_segment_files, kept_ids)) and receiver.list_temporary_files())
-
-    prune_segment(network.hubs[0], segment.id)
-    network.wait_until_listed(kept_ids)
-    network.heal_links()
-
+        assert get_sorted_ids(pull.result()) == kept_ids
     assert_pruned_everywhere(network, segment.id, kept_ids)
 
 
