@@ -18,6 +18,7 @@ from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.local_network import LocalNode
 from replayhub.deployment.reissue import reissue_agent_kit
 from replayhub.errors import AuthenticationError
+from replayhub.store.shared_memory import get_seal_path
 from replayhub.transport.messages.status import GetStatus, ListSegments
 from tests.harness.process_hooks.pausable_checks import CHECK_NAMES, FLAG_NAME
 from tests.harness.stored_files import decode_stored_file
@@ -143,6 +144,10 @@ class Node(LocalNode):
         """Kill the node and replace its state with the backup."""
         self.wipe_data()
         shutil.copytree(backup_path, self.data_path)
+
+    def delete_seal(self):
+        """Clear a stopped node's shared memory, as a reboot does."""
+        get_seal_path(NodeDirectory(self.directory).load_identity().network_id, self.name).unlink(missing_ok=True)
 
     def damage_database(self):
         """Kill the node, and overwrite its database and write-ahead log."""

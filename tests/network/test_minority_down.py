@@ -1,7 +1,5 @@
 """What the commands do while some hubs are down."""
 
-from replayhub.deployment.config import NodeDirectory
-from replayhub.store.shared_memory import get_seal_path
 from tests.harness import wait_until
 from tests.harness.access import is_token_accepted, read_token
 from tests.harness.segments import publish_saved
@@ -51,7 +49,7 @@ def test_site_restarts_and_is_rebuilt_while_two_of_five_hubs_are_down(start_netw
     site.start()
     assert not is_new_segment_redelivered()
     site.stop()
-    get_seal_path(NodeDirectory(site.directory).load_identity().network_id, site.name).unlink()  # As in a reboot.
+    site.delete_seal()
     site.start()
     assert not is_new_segment_redelivered()
     site.wipe_data()

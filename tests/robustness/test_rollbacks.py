@@ -21,6 +21,7 @@ def run_shell(node, command):
 def restore_snapshot(node, backup_path):
     """Roll back as a file system snapshot does, which leaves no local evidence."""
     node.restore_data(backup_path)
+    node.delete_seal()
     initialize_data_directory(node.data_path)
 
 
@@ -42,6 +43,7 @@ def test_site_recovers_when_the_directory_from_before_a_restore_is_moved_back(st
     site.stop()
 
     run_shell(site, "rm -r data; mv old/* .")
+    site.delete_seal()
     site.channel = site.create_channel()
     site.start()
 

@@ -99,9 +99,11 @@ class Machine:
         clone._database_path.write_bytes(database_bytes)
         return clone
 
-    def replace_disk(self, backup=None):
-        """Install an empty disk, or one restored from `backup`."""
+    def replace_disk(self, backup=None, *, keeps_seal=False):
+        """Install an empty disk, or one restored from `backup`. Unless `keeps_seal`, only hubs can reveal that."""
         self.crash()
+        if not keeps_seal:
+            self.memory = SimulatedMemory()
         self.disk_loss_count += 1
         for path in self._world.directory.glob(f"{self.name}.db*"):
             path.unlink()

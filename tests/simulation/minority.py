@@ -48,7 +48,7 @@ class MinorityFaults(FaultInjector):
         if self._losses.begin_loss(machine):
             self._world.record_fault("rollback", machine.name)
             machine.crash(loses_power=self._generator.random() < 0.3)
-            machine.replace_disk(snapshot)
+            machine.replace_disk(snapshot, keeps_seal=True)
             machine.disk.is_stale = False
             if machine.is_hub:
                 self._world.oracle.undetected_rollback_names.add(machine.name)

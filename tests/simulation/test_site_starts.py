@@ -11,7 +11,8 @@ from replayhub.hub.quorum.site_starts import MAX_EPOCH_STEP
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.site.recovery.procedure import SiteRecovery
 from replayhub.site.recovery.seal import Seal
-from replayhub.transport.messages.agent import OpenAgent, Pull
+from replayhub.site.reports.reporter import Reporter
+from replayhub.transport.messages.agent import Commit, GetInitialCheckpoint, OpenAgent, Pull
 from replayhub.transport.messages.quorum import ConfirmSiteEpoch
 from replayhub.transport.messages.safety import DiscardOutbox
 from replayhub.transport.messages.status import GetStatus, ListSegments
@@ -28,7 +29,7 @@ async def restart_site(site, fault):
         await site.process.start_task(site.node.recovery.deposit_seal())
     site.crash(loses_power=fault in {"reboot", "power loss"})
     if fault in {"rollback", "rebuild"}:
-        site.replace_disk(site.backup if fault == "rollback" else None)
+        site.replace_disk(site.backup if fault == "rollback" else None, keeps_seal=True)
         site.disk.is_stale = fault == "rebuild"
     site.start()
     await asyncio.sleep(START_SECONDS)
@@ -79,10 +80,11 @@ def test_site_saves_and_delivers_while_two_hubs_are_down(hub_count, fault):
     run_script(script, hub_count=hub_count, site_count=1)
 
 
-def test_crash_during_a_start_causes_no_recovery():
+@pytest.mark.parametrize("down_count", [0, 2])
+def test_crash_during_a_start_causes_no_recovery(down_count):
     async def script(world):
         site = world.sites[0]
-        await stop_hubs(world, world.hubs[-2:])
+        await stop_hubs(world, world.hubs[:down_count])
         site.crash()
         for is_commit_lost in (False, True, False):
             site.take_backup()
@@ -92,7 +94,7 @@ def test_crash_during_a_start_causes_no_recovery():
                 await has_committed.wait()
                 site.crash()
             if is_commit_lost:
-                site.replace_disk(site.backup)
+                site.replace_disk(site.backup, keeps_seal=True)
                 site.disk.is_stale = False
         await restart_site(site, "crash")
         segment_id = await publish_segment(world)
@@ -135,20 +137,48 @@ def test_hand_over_that_only_absent_hubs_can_know_stays_flagged(fault):
     run_script(script, hub_count=6, site_count=1)
 
 
-def test_seal_alone_reveals_a_rollback_that_no_hub_has_seen():
+@pytest.mark.parametrize(("hub_count", "down_count"), [(2, 0), (3, 1), (6, 0), (6, 2)])
+def test_seal_alone_reveals_a_rollback_that_no_hub_has_seen(hub_count, down_count):
     async def script(world):
         site, (segment_id,) = world.sites[0], await world.save_segments(1)
-        await stop_hubs(world, world.hubs[-2:])
+        await stop_hubs(world, world.hubs[:down_count])
         await split_network(world, site)
         site.take_backup()
         assert await pull_flags(world, "a") == {segment_id: False}
-        site.replace_disk(site.backup)
+        site.replace_disk(site.backup, keeps_seal=True)
         site.disk.is_stale = False
         await restart_site(site, "crash")  # An offline process must not seal this disk.
         site.crash()
         await split_network(world)
         await restart_site(site, "crash")
         assert await pull_flags(world, "b") == {segment_id: True}
+
+    run_script(script, hub_count=hub_count, site_count=1)
+
+
+def test_recovery_from_all_hubs_but_one_outranks_the_report_of_an_earlier_epoch():
+    """Otherwise the return of that report's only hub would undo the rewind, and the agent would skip the segment."""
+
+    async def script(world):
+        site, report_hub, (segment_id,) = world.sites[0], world.hubs[0], await world.save_segments(1)
+        channel = world.create_channel(site)
+        await split_network(world, *world.hubs[-2:])
+        initial_checkpoint = await channel.call(GetInitialCheckpoint("learner"))
+        with mock.patch.object(Reporter, "_send_report", mock.AsyncMock(return_value=[])):
+            await restart_site(site, "rebuild")
+            await split_network(world, site, report_hub)
+        assert await pull_flags(world, "a") == {segment_id: True}
+        await channel.call(Commit("learner", "a", 2))
+        await asyncio.sleep(10)
+        site.crash()
+        await split_network(world, report_hub)
+        await restart_site(site, "rebuild")
+        await world.wait_until(lambda: site.node.is_ready)
+        assert not site.node.cursors.is_presuming
+        await channel.call(OpenAgent("learner", "b", checkpoint=initial_checkpoint))
+        await split_network(world)
+        await asyncio.sleep(START_SECONDS)
+        assert await pull_flags(world, "c") == {segment_id: True}
 
     run_script(script, hub_count=6, site_count=1)
 
@@ -267,7 +297,7 @@ def test_confirmed_discard_outlasts_the_rebuild_of_the_holders_that_a_site_reads
         for hub in world.hubs[:2]:
             hub.crash()
         await split_network(world)
-        site.replace_disk(site.backup)
+        site.replace_disk(site.backup, keeps_seal=True)
         await restart_site(site, "crash")
         await asyncio.sleep(5)
         assert site.node.is_ready

@@ -21,6 +21,7 @@ from replayhub.site.recovery.seal import Seal
 from replayhub.site.reports.quorum import MajorityRead, SiteSync
 from replayhub.transport.messages.base import Empty, Request
 from replayhub.transport.messages.quorum import StoreSeal
+from replayhub.transport.messages.recovery import DiskState
 from replayhub.transport.messages.replication import GetSiteReport, RegisterSite, SiteReport
 
 logger = logging.getLogger(__name__)
@@ -63,7 +64,12 @@ class SiteRecovery:
         self._epochs = Epochs(node.name, node.catalog, self._call_best_hub)
         self.coverage = HubCoverage(node.catalog, node.links)
         node.database.after_commit = self._seal.record_commit
-        node.rollback_check.hub_checks.append(self._check_report)
+        node.rollback_check.hub_checks += [self._check_seal, self._check_report]
+
+    async def _check_seal(self, _link: HubLink) -> None:
+        """Q7: hubs miss the latest commits. This awaits a hub, because a recovering site serves no agent offline."""
+        if version := self._seal.lost_version:
+            await self._node.disk.check_stored_state(DiskState(version, []), "this host's shared memory")
 
     async def _check_report(self, link: HubLink) -> None:
         """Every hub stores this site's reports, so one can be later than the state that the same hub stores."""
@@ -162,9 +168,9 @@ class SiteRecovery:
         await self._cursors.presume_handed(presumed_handed, is_complete=True)
         stored = list(filter(None, reports.values()))
         await self._restore_reports(stored)
-        if epoch := self._epochs.get_used_number():
-            await self._store_epoch(epoch)
-        await self._node.disk.finish_recovery(generation, max((item.recovery_count for item in stored), default=0))
+        # The skipped hub may have the only report of the latest epoch. This disk's reports must outrank it.
+        counts = [self._epochs.get_used_number(), *(report.recovery_count for report in stored)]
+        await self._node.disk.finish_recovery(generation, max(counts))
 
     async def _recover_from_majority(self, generation: int, read: MajorityRead) -> None:
         """Q3: the epoch is confirmed before its use, so this disk's reports outrank all that absent hubs hold."""

@@ -23,6 +23,9 @@ class Seal:
             self._versions = msgspec.json.decode(file.read_bytes() if file else b"", type=list[DiskVersion])
         previous = next(filter(disk.continues_version, self._versions), None)
         self._is_intact = previous is not None
+        # A version with which the site may have answered an agent, and which a rollback has removed from the disk.
+        is_contained = any(map(disk.contains_version, self._versions))
+        self.lost_version = None if is_contained else next(iter(self._versions), None)
         if file and previous:
             # A crash may precede or follow the commit that records this start. Until that commit has replaced these
             # versions, the process has answered nobody, so either one proves the disk.
