@@ -67,6 +67,10 @@ def _is_only_on_absent_hubs(history, listing, segment_id, listed_times):
     loss_time = max((event.start_time for event in losses if event.node == listing.node), default=-math.inf)
     if not listing.absent_hubs or loss_time < listed_times[listing.node][segment_id]:
         return False
+    for other in history.select_events("listing"):  # A segment that the node has listed since is no longer exempt.
+        is_between = loss_time < other.start_time and other.end_time < listing.start_time
+        if other.node == listing.node and is_between and segment_id in other.ids:
+            return False
     read_names = {name for name in listed_times if name.startswith("hub")} - listing.absent_hubs - {listing.node}
     return all(listed_times[name].get(segment_id, math.inf) > loss_time for name in read_names)
 

@@ -23,6 +23,7 @@ CASES = [
     ("check_listings_grow", ["listing a", "-data_loss", ("listing", ABSENT)]),
     ("check_listings_grow", ["listing a", "data_loss", "+listing", ("listing", ABSENT)]),
     ("check_listings_grow", ["listing a", "listing a hub-2", "+listing a hub-3", "data_loss", ("listing", ABSENT)]),
+    ("check_listings_grow", ["listing a", "data_loss", ("+listing a", ABSENT), ("listing", ABSENT)]),
     ("check_unseen_once", ["delivery a", "open", "+delivery a", ("-delivery a", {"redelivered": True})]),
     ("check_exactly_once", ["delivery a", "commit_request", "+commit", "open", "delivery a"]),
     ("check_exactly_once", ["delivery a", "-commit_request", "open", "complete_pull a"]),

@@ -33,6 +33,7 @@ class SimulatedAgent:
         self._received_ids = set()
         self._repeatable_ids = set()  # Their latest delivery was in the window of `may_repeat_segment`.
         self._checkpoints = []
+        self._unproven_count = 0  # That of the site, before the latest open.
 
     def _create_session(self):
         return ClientSession(self.name, "all", lambda: f"{self._generator.getrandbits(64):x}")
@@ -154,6 +155,7 @@ class SimulatedAgent:
 
     async def _open_session(self):
         if request := self._session.pending_open:
+            self._unproven_count = self._oracle.unproven_counts[self.site.name]
             request.disk_generation = await self._channel.call(GetDiskGeneration(), 2.0)
             self._session.complete_open(request, await self._channel.call(request, 2.0))
 
@@ -163,7 +165,8 @@ class SimulatedAgent:
         try:
             return await self._send_after_report(create_request)
         except NotFoundError:
-            may_recover = self.site.disk_loss_count or self.site.name in self._oracle.unproven_names
+            has_unproven_start = self._oracle.unproven_counts[self.site.name] > self._unproven_count
+            may_recover = self.site.disk_loss_count or has_unproven_start
             self._oracle.require(may_recover, f"R14: the session of {self.name} was not durable")
             self._world.counts["R16: session reopened"] += 1
             self._session.begin_reopen()

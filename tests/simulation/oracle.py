@@ -1,13 +1,14 @@
 """Checks the safety promises from outside, with a view of every disk and message."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from replayhub.catalog.database import DatabaseDamagedError
-from replayhub.catalog.records import Dot, Kind, Prune, decode_add, decode_prune, get_kind
-from replayhub.catalog.settings import HubMember, StorageCap
+from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get_kind
+from replayhub.catalog.settings import HubMember, SiteEpoch, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
 from replayhub.errors import UnavailableError
+from replayhub.site.recovery.procedure import EPOCH_KEY
 from replayhub.site.site import Site
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.quorum import ConfirmChanges
@@ -42,6 +43,12 @@ def is_presuming(node):
     return isinstance(node, Site) and node.is_ready and node.cursors.is_presuming
 
 
+def has_unrecorded_epoch(site):
+    """Return whether an interrupted start has left an epoch at the hubs that is not on the disk (known issue SE1)."""
+    epoch = site.catalog.settings.get(SiteEpoch, site.name)
+    return bool(epoch) and epoch.number > max(site.disk.recovery_count, site.database.get_value(EPOCH_KEY, int) or 0)
+
+
 class Oracle:
     def __init__(self, world):
         self.payloads = {}
@@ -51,7 +58,7 @@ class Oracle:
         self.discarded_ids = set()  # A script has asked a site to delete them.
         self.confirmed_pruned_ids = set()  # A hub has reported that a majority stores their prunes.
         self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
-        self.unproven_names = set()  # Sites that began a recovery only because they had no seal (Q7).
+        self.unproven_counts = Counter()  # By site name: the recoveries that only the lack of a seal caused (Q7).
         self.unconfirmed_end_times = {}  # By node name: when its latest rollback check ended, or infinity.
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.has_unrepaired_loss = False
@@ -61,6 +68,10 @@ class Oracle:
         self._prune_dots = defaultdict(set)
         self._add_dots = defaultdict(set)
         self._effective_heads = defaultdict(int)  # The highest sequence that was ever in effect anywhere.
+        self._shown_heads = defaultdict(Counter)
+        self._disk_loss_counts = Counter()  # By site name, at its latest start.
+        # By site name: the shown adds and prunes that it has lost and no majority had, until it lists them again.
+        self._lost_ids, self._lost_pruned_ids = defaultdict(set), defaultdict(set)
         self._shown_ids = defaultdict(set)
         self._shown_pruned_ids = defaultdict(set)
 
@@ -88,6 +99,10 @@ class Oracle:
     def attach_node(self, machine, node):
         checked_state, required_ids = None, set(self.confirmed_pruned_ids)
         removals = []  # The requests in progress. A refused one creates no record, so it gives no consent.
+        may_lack_seal = machine.disk_loss_count or not machine.memory.read_bytes()
+        if not machine.is_hub and machine.disk_loss_count != self._disk_loss_counts[node.name]:
+            self._disk_loss_counts[node.name] = machine.disk_loss_count
+            self._record_site_loss(node.name)
 
         def check_step():
             nonlocal checked_state, required_ids
@@ -132,7 +147,8 @@ class Oracle:
         async def begin_recovery(cause, begin=node.disk.begin_recovery):
             if "could rule out a rollback" in cause:
                 self._world.counts["Q7: unproven start"] += 1
-                self.unproven_names.add(node.name)
+                self.unproven_counts[node.name] += 1
+                self.require(may_lack_seal or has_unrecorded_epoch(node), f"Q7: {node.name} ignored its seal")
             await begin(cause)
 
         # A crash between a commit and its callbacks leaves a prune in effect that `record_prunes` never saw.
@@ -148,12 +164,25 @@ class Oracle:
         elif machine.is_hub:
             self._world.counts["R11: hub starts"] += 1
 
+    def _record_site_loss(self, site_name):
+        """Q1: a record that is in effect on a majority at one instant is in every later complete read."""
+        hubs = self._world.hubs
+        vectors = [hub.node.catalog.vector.heads for hub in hubs if hub.node]
+
+        def list_permanent_ids(dots_by_id):
+            counts = Counter(key for heads in vectors for key in list_covered_ids(dots_by_id, heads))
+            return {key for key, count in counts.items() if 2 * count > len(hubs)}
+
+        self._lost_ids[site_name] = self._shown_ids[site_name] - list_permanent_ids(self._add_dots)
+        self._lost_pruned_ids[site_name] = self._shown_pruned_ids[site_name] - list_permanent_ids(self._prune_dots)
+
     def may_repeat_segment(self, site, segment_id):
-        """Q6: a presuming site that lacks one of a segment's two adds cannot tell that a cursor covers the other."""
+        """Q6: a presuming site that has lost one of a segment's two adds cannot tell that a cursor covers the other."""
         if not (site.node and site.node.cursors.is_presuming):
             return False
-        known_flags = {site.node.catalog.is_in_effect(Dot(*dot)) for dot in self._add_dots[segment_id]}
-        return known_flags == {False, True}
+        heads, shown_heads = site.node.catalog.vector.heads, self._shown_heads[site.name]
+        dots = self._add_dots[segment_id]
+        return any(heads.get(stream, 0) < sequence <= shown_heads[stream] for stream, sequence in dots)
 
     def _check_confirmed_prunes(self, node, required_ids):
         self._world.counts["Q3: complete read after a confirmed prune"] += 1
@@ -182,17 +211,22 @@ class Oracle:
         self._shown_ids[node.name] |= live_ids
         self._shown_pruned_ids[node.name] |= pruned_ids
         self.require(covered_ids <= live_ids | pruned_ids, f"R9: {node.name} passed an add without its prune")
-        if is_presuming(node):
+        self._shown_heads[node.name] |= Counter(heads)
+        self._lost_ids[node.name] -= live_ids
+        self._lost_pruned_ids[node.name] -= pruned_ids
+        expected_ids, expected_pruned_ids = self._shown_ids[node.name], self._shown_pruned_ids[node.name]
+        if is_presuming(node):  # Q6: after a loss of data, it may lack what only absent hubs store.
             self._world.counts["Q6: presuming"] += 1
-            return  # Q6: it may lack what only absent hubs store, until its presumption ends.
+            expected_pruned_ids = expected_pruned_ids - self._lost_pruned_ids[node.name]
+            expected_ids = expected_ids - self._lost_ids[node.name]
         if node.name in self.undetected_rollback_names:
             try:
                 node.check_disk_confirmed()
             except UnavailableError:
                 return  # R11: it refuses to list.
-        self.require(not self._shown_pruned_ids[node.name] & live_ids, f"P5: {node.name} lists a pruned segment")
-        self.require(self._shown_pruned_ids[node.name] <= pruned_ids, f"P5: {node.name} forgot a prune")
-        self.require(self._shown_ids[node.name] <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")
+        self.require(not expected_pruned_ids & live_ids, f"P5: {node.name} lists a pruned segment")
+        self.require(expected_pruned_ids <= pruned_ids, f"P5: {node.name} forgot a prune")
+        self.require(expected_ids <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")
 
     def _observe_cap_change(self, node, record, removals):
         settings = node.catalog.settings
