@@ -147,7 +147,7 @@ class Node(LocalNode):
 
     def delete_seal(self):
         """Clear a stopped node's shared memory, as a reboot does."""
-        get_seal_path(NodeDirectory(self.directory).load_identity().network_id, self.name).unlink(missing_ok=True)
+        get_seal_path(NodeDirectory(self.directory).load_identity().network_id, self.directory).unlink(missing_ok=True)
 
     def damage_database(self):
         """Kill the node, and overwrite its database and write-ahead log."""

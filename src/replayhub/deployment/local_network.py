@@ -129,7 +129,7 @@ class LocalNetwork:
             node.stop()
             if node.role == "site":  # Its hubs stop too, so the seal would only occupy memory.
                 with contextlib.suppress(ConfigurationError, OSError):
-                    get_seal_path(NodeDirectory(node.directory).load_identity().network_id, node.name).unlink()
+                    get_seal_path(NodeDirectory(node.directory).load_identity().network_id, node.directory).unlink()
 
     def start_nodes(self) -> None:
         """Start every node that is not running, and wait until all are ready."""

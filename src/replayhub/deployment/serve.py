@@ -189,7 +189,7 @@ class _NodeProcess:
         self._data = DataDirectory(directory.data_path, rebuild=rebuild)
         identity = directory.load_identity()
         self._ownership = Ownership(directory.data_path, identity)
-        self._seal_path = get_seal_path(identity.network_id, identity.name)
+        self._seal_path = get_seal_path(identity.network_id, directory.path)
         self._damaged_database = DamagedDatabase(directory.data_path, self._ownership.owner)
         self._relay_endpoint: RelayEndpoint | None = None
 

@@ -24,9 +24,10 @@ class SharedMemoryFile:
         os.pwrite(self._descriptor, data.ljust(FILE_BYTES, b"\0"), 0)
 
 
-def get_seal_path(network_id: str, site_name: str) -> Path:
-    key = f"{network_id}/{site_name}"
-    return Path("/dev/shm", f"replayhub-{os.getuid()}-{blake3(key.encode()).hexdigest(8)}.seal")
+def get_seal_path(network_id: str, node_directory: Path) -> Path:
+    """A copy of a site in another directory has its own seal, which would otherwise make the original recover."""
+    key = network_id.encode() + os.fsencode(node_directory.resolve())
+    return Path("/dev/shm", f"replayhub-{os.getuid()}-{blake3(key).hexdigest(8)}.seal")
 
 
 @contextlib.contextmanager
