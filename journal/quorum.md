@@ -33,7 +33,8 @@ design's rule for 2 or 3 hubs and as its migration. Any other start follows Q3, 
 | Where the two meet | Rule | Remaining risk |
 |---|---|---|
 | An old start takes no epoch, so Q7 cannot see it. | It leaves its disk state at the hubs, and replaces the seal of its host. A proof waits for the states of all reachable hubs. | K7: states are not confirmed. |
-| An old recovery adds 1 to `recovery_count`, unconfirmed. | Epochs are multiples of 65,536, so they outrank it. | None known. |
+| An old start trusts the hubs' states, which miss the latest commits. | A seal that the disk does not contain begins a recovery. | X1, after a reboot. |
+| An old recovery adds 1 to `recovery_count`, unconfirmed. | Epochs are multiples of 65,536, so they outrank it, and it begins above the latest epoch. | K7, between two old recoveries. |
 | An old recovery trusts every hub that answers a site. | A recovering hub now does, so only ready hubs count or witness. | None known. |
 | Two hubs no longer make a discard final. | It needs a majority, and a hub counts for a read once it has copied the reports of a quorum. | Reports are not part of a voter change (HO1). |
 
@@ -151,4 +152,4 @@ Its seeds 0 to 59 pass, with 55 unproven starts, as do seeds 0 to 199 of the ord
 under a second add, which is the model's `window_duplicate`; `may_repeat_segment` in the oracle exempts only that.
 
 `check_listings_grow` in `tests/faults/checker.py` exempts a segment only if the node has lost data since it listed it, the listing
-names `absent_hubs`, and no other hub had listed the segment before that loss.
+names `absent_hubs`, and no other hub had listed the segment before that loss. [A later check](check-majority-starts.md) narrowed both exemptions.
