@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from replayhub.errors import StorageFullError
+from replayhub.hub.replicas.index import ReplicaState
 from tests.harness import create_arrays, create_segment, publish_saved, run_cli, upload_segment, wait_until
 from tests.harness.background import repeat_in_background
 from tests.harness.scripted_world import run_script
@@ -132,3 +133,16 @@ def test_cap_that_would_prune_at_once_needs_allow_shrink(start_network):
 
     hub.restart("--allow-shrink")
     wait_until(lambda: network.sites[0].get_status().segment_count == 4)
+
+
+def test_prune_of_a_missing_replica_adds_no_bytes_to_a_full_hub():
+    async def run_scenario(world):
+        hub = world.hubs[0].node
+        index, uploads = hub.replicas.index, [world.create_upload(number) for number in range(2)]
+        await index.insert_missing(uploads)
+        await hub.database.write(lambda transaction: index.mark_pruned(transaction, [uploads[0].id]))
+        assert (index.get_state(uploads[0].id), index.get_stored_bytes()) == (ReplicaState.PRUNED, 0)
+        await index.set_state([uploads[1].id], ReplicaState.PRUNED)
+        assert (index.get_state(uploads[1].id), index.get_stored_bytes()) == (ReplicaState.PRUNED, 0)
+
+    run_script(run_scenario)

@@ -25,6 +25,8 @@ LOST = "!"  # The same, and every member answered.
 
 _IS_UNAVAILABLE = f"state = 1 AND partner IN ('{UNAVAILABLE}', '{LOST}')"
 _IS_LOST = f"state = 1 AND partner = '{LOST}'"
+# The size of a row whose state becomes ?1. A missing replica has no reserved space, so its prune must add no bytes.
+_NEW_SIZE = "iif(state = 1 AND ?1 = 2, 0, size)"
 _SCHEMA = f"""
 CREATE TABLE IF NOT EXISTS replicas (
     id BLOB PRIMARY KEY, size INTEGER NOT NULL, site TEXT NOT NULL, agent TEXT NOT NULL, state INTEGER NOT NULL,
@@ -214,12 +216,13 @@ class ReplicaIndex:
     async def set_state(self, segment_ids: Iterable[str], state: ReplicaState) -> None:
         due = self._get_priority_due(COPY_COUNT - (state == ReplicaState.MISSING))
         await self._write_rows(
-            "UPDATE replicas SET state = ?, due = ?, attempt_count = 0, partner = '' WHERE id = unhex(?)",
+            f"UPDATE replicas SET state = ?1, size = {_NEW_SIZE}, due = ?2, attempt_count = 0, partner = '' "
+            "WHERE id = unhex(?3)",
             [(state, due, segment_id) for segment_id in segment_ids],
         )
 
     def mark_pruned(self, transaction: Transaction, segment_ids: list[str]) -> None:
-        sql = f"UPDATE replicas SET state = ?, due = 0 WHERE {ID_IN_LIST}"
+        sql = f"UPDATE replicas SET state = ?1, size = {_NEW_SIZE}, due = 0 WHERE {ID_IN_LIST}"
         transaction.execute(sql, ReplicaState.PRUNED, encode_list(segment_ids))
         transaction.on_commit(self._scheduled[ReplicaState.PRUNED].notify)
 
