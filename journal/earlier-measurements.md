@@ -1,7 +1,7 @@
 # Measurements of earlier releases
 
 These figures predate the range transfers, the send window and compression of 0.3.0, so they do not describe the product. They
-are the reference for comparisons. [Performance](../docs/performance.md#method) and [Capacity](../docs/capacity.md#measured-figures) describe the machines.
+are the reference for comparisons. [Method](#method) and [Capacity](../docs/capacity.md#measured-figures) describe the machines.
 
 ## Cost of the fixes in 0.2.0
 
@@ -376,3 +376,79 @@ commits ([trace](small-save-latency.md)).
 - **Throughput.** A save costs the hubs about 260 ms of CPU, much of it in hand-offs between threads that share one GIL.
   Twice Garage's throughput would need 2 GB/s from the shared disk, which wrote 0.9 to 2.4 GB/s in these runs. One site
   uploads four segments at a time, and reads the others back from its outbox.
+
+## Before 0.1.0, against the first targets
+
+| Figure | Target | Measured | |
+|---|---|---|---|
+| p99 turnaround at full load, over that of a plain transfer | 2 times | 1.94 times; 1.94 and 2.08 in the two runs | Met, within the noise |
+| The same in seconds | Under 1 s | 3.06 s | Missed |
+| Saved until listed, p99 | 0.5 s | 0.23 s | Met |
+| WAN bytes per unique byte, worst site | 1.05 | 1.000 | Met |
+| Delay added by a failing hub | 2 s | 0.3 to 1.0 s, and 2.1 s after a kill | Missed for the kill |
+| One save on one machine | 2 times three durable writes | See [Comparison](../docs/comparison.md#transfers) | Missed |
+
+At 1 Gbit/s, 40 MB needs 0.32 s, and a save's round trips about 0.15 s more. Beside the load, a plain transfer over one hop already
+had a p99 of 1.58 s, and a save waits for the slower of two hops.
+
+The load needs 2.0 Gbit/s from each hub, and busy hubs delivered 2.9 to 3.5. The 10 Gbit/s that [Capacity](../docs/capacity.md)
+advises was not measured.
+
+## Full load
+
+6 hubs, 40 sites, 150 agents and 3,000 rounds an hour. Two 10-minute runs gave 1,028 timed rounds, and each had a p99 of
+3.06 s. All 153,619 deliveries were verified.
+
+![Round turnaround, its hand-over part and a plain transfer, by percentile](../docs/images/round-turnaround.svg)
+
+| Seconds | p50 | p99 | Maximum |
+|---|---|---|---|
+| Turnaround | 1.14 | 3.06 | 3.98 |
+| (a) saved | 1.14 | 3.06 | 3.98 |
+| (b) handed | 0.05 | 0.52 | 3.26 |
+| Turnaround at fast sites: a round every 75 s | 1.16 | 3.18 | 3.98 |
+| Turnaround at slow sites: a round every 300 s | 1.12 | 3.04 | 3.95 |
+| A complete pull, with the segments of the last 5 s | 0.56 | 4.14 | 6.50 |
+| Saved until listed | 0.03 | 0.23 | 0.57 |
+| Plain TCP transfer to the nearest hub | 0.46 | 1.58 | 2.79 |
+
+In the median save, the first hub has the bytes after 0.7 s, the second has synced them after 1.0 s, and the add and
+the reply take the remaining 0.14 s. A hub's machine used
+under 2 of its 8 cores.
+
+## A failing hub
+
+The faults hit the hub with the most uploads, one after another, in a single run at full load. Each row includes the
+recovery until the next fault. Every round finished, and all 23,520 deliveries were verified.
+
+| Fault | Rounds | p50 | Slowest round |
+|---|---|---|---|
+| None | 30 | 1.2 s | 2.4 s |
+| Frozen for 12 s | 31 | 1.1 s | 2.9 s |
+| Cut off silently for 14 s | 31 | 1.3 s | 2.7 s |
+| Disk limited to 5 MiB/s and 50 IOPS for 40 s | 63 | 1.2 s | 3.4 s |
+| Killed | 39 | 1.5 s | **4.5 s** |
+
+That slowest round began 8 s after the kill, and waited for a slow second copy between two healthy hubs.
+
+## Method
+
+Each node had its own AMD EPYC virtual machine with Linux 7.3, BBR, Python 3.11 and 4 GiB for each core. Hubs and the
+largest site had 8 cores, five sites 4, and the others 2. The hubs were the two with the fastest links out of four
+machines in each of three regions. Round trips were 20 ms from a site to its two nearest hubs, 70 ms to the others and
+60 ms between hubs. Sites were limited to 1 Gbit/s. Traffic was tunnelled with an MTU of 60,000 over a shared network, and
+the machines' speeds vary. WAN bytes are those that the site node read, without TCP retransmissions.
+
+The commit was `c3d90ab`, with `experiments.upload_route.trace` on.
+
+Every host used [deploy/sysctl/60-replayhub.conf](../deploy/sysctl/60-replayhub.conf). **Without its receive buffer,
+saves took at least twice as long.**
+
+```sh
+python -m benchmarks.rounds prepare plan --hub-hosts "$HUBS" --site-hosts "$SITES" --warmup 10s --duration 622s \
+    --timeout 25s --hub-cache 3GB --site-cache 16GB --observed-sites 6  # Seeds 1 and 2. Then `host` on each machine.
+python -m benchmarks.rounds report records --plot round-turnaround.svg
+# On one 32-core machine:
+python -m benchmarks.rounds.idle --interval 0.1s
+python -m benchmarks.rounds.idle --hubs 2 --count 375 --interval 0s  # One run.
+```

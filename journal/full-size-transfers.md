@@ -7,3 +7,111 @@ One machine cannot fill six links of 425 MB/s, and has no delay. So:
 1. Does the planner, with real TLS, disks and round trips, do what its link model did? What does each step gain by itself?
 2. With 12 relays, how far is p99 from the site links' bound, and why are the last rounds last?
 3. What do ranges cost in `steady`, and with compressed payloads?
+
+**Answer to the first: no.** The model had an ideal pacer, no CPU and no foreign delay, and predicted 0.58 / 11.3 s. The first real
+run was slower than 0.2.0, and the second collapsed. `steady` itself was not run, only the peak's first phase.
+
+## Method
+
+`benchmarks.rounds --profile peak --topology-seed 101`: 6 hubs of 8 cores at 3.4 Gbit/s, and 40 sites of 3 cores at 0.5 to 2.5 Gbit/s,
+on virtual machines with tunnelled links. Round trips are 10 ms within a region and 60 ms between regions, with BBR, an MTU of
+60,000 and `deploy/sysctl/`. Seeds 201 to 203 were used for tuning, and 401 to 403 only for the result.
+
+**The machines lost much of their CPU time to other tenants.** Steal was 12 to 49% of the hubs' busy time in the final series, and 3 to
+56% at sites in its first run. Hubs at 50 to 73% were replaced, one in the second set of machines and three in the third. Each
+row below is one run, so small differences mean nothing.
+
+## Result
+
+All on one set of machines, one after another. The code is 5f03a9a without 1f30331. Seconds, p50 / p99.
+
+| Payload | Release | Relays | Seed | Turnaround | Saved | Bound | Target |
+|---|---|---|---|---|---|---|---|
+| random | 0.2.0 | 0 | 401 | 77 / over 120 (16 of 198 unfinished) | 1.70 / 12.6 | 2.9 / 31.8 | |
+| random | 0.3.0 | 0 | 401 | **12.9 / 53.8** | 2.63 / 7.9 | 2.9 / 31.8 | p99 of 40 |
+| random | 0.3.0 | 12 | 401 | 3.27 / 21.5 | 2.74 / 12.6 | 0.45 / 11.5 | |
+| random | 0.3.0 | 12 | 402 | 3.76 / 23.3 | | | |
+| random | 0.3.0 | 12 | 403 | 3.20 / 33.5 | | | |
+| random | 0.3.0 | 12 | Pooled, 599 rounds | **3.38 / 25.7** | 2.57 / 11.1 | 0.45 / 11.5 | 1.0 / 14.4; saves 0.9 / 2.5 |
+| `crop_int16` | 0.3.0 | 0 | 401 | **0.97 / 5.6** | 0.67 / 2.7 | 0.15 / 0.22 | 0.5 / 1.5 |
+
+The bound is the fluid one of `benchmarks/rounds/bound.py`; with relays it has unlimited hubs. The harness verified every delivery.
+Sites received 1.01 times the segments' bytes, headers included, and relays sent half of them.
+
+**The median save is slower than 0.2.0's**, whose hubs sent less. Before the first burst both take 1.6 s.
+
+## Where the time goes
+
+Random bytes with 12 relays, pooled. The limit in parentheses is that of the site links alone.
+
+| Seconds for a segment, p50 / p99 | Before any burst | Burst | Burst with a hub lost |
+|---|---|---|---|
+| Queued at its site | 0.23 / 0.88 | 0.35 / 2.2 | 0.40 / 1.7 |
+| Saved | 1.5 / 3.8 (0.45 / 1.5) | 2.7 / 8.5 (0.45 / 1.5) | 4.1 / 12.6 (0.45 / 1.7) |
+| From then until half of the sites have it | 1.3 / 2.5 (0.33 / 1.0) | 4.4 / 10.9 (0.76 / 2.9) | 7.9 / 14.1 (0.75 / 2.6) |
+| Until 90% have it | 1.8 / 3.6 (0.73 / 2.3) | 9.3 / 26.5 (6.9 / 20) | 20 / 40 (12 / 22) |
+| Until the last has it | 2.2 / 4.2 (0.73 / 2.3) | 13.9 / 36 (7.3 / 21) | 30 / 55 (12 / 23) |
+
+| Until 90% have a segment, % of the time | Sending or receiving | Event loop | Disk | Waiting for a core | For a full hub link | Other waiting | MB/s out, in |
+|---|---|---|---|---|---|---|---|
+| A hub, burst | 75 | 63 | 4 | 3 | | 18 | 315, 92 |
+| A hub, with one lost | 65 | 60 | 6 | 3 | | 24 | 274, 95 |
+| A site, burst | 64 | 18 | 1 | 6 | 12 | 18 | 40, 67 |
+| A site, with a hub lost | 60 | 17 | 1 | 5 | 15 | 19 | 40, 58 |
+| *Without relays: a hub, burst* | *82* | *61* | *3* | *3* | | *12* | *349, 82* |
+| *A site, burst* | *35* | *10* | *1* | *2* | *42* | *20* | *3, 42* |
+| *0.2.0: a hub, burst* | *65* | *42* | *5* | *2* | | *30* | *281, 65* |
+| *A site, burst* | *26* | *8* | *2* | *2* | *14* | *56* | *2, 31* |
+
+**The last ones are the 500 Mbit/s sites.** The load needs nearly all of their links, and in their tail they use 84 to 97%, so each lost
+percent stays as backlog. **The median round waits for its save.** With crops, sites have every segment before the round ends, and
+the slowest rounds read 120 to 150 segments of 40 MB at sites whose disk is busy with decoded files.
+
+## The steps
+
+Random bytes. "Short" runs have 60 or 75 s of load. Tuning runs had a timeout of 25 to 80 s, so "unfinished" is not comparable.
+
+| Step | Relays | Turnaround | Saves | Hubs' MB/s in bursts | What the traces showed |
+|---|---|---|---|---|---|
+| Whole files, paced by pings ([earlier machines](compression.md)) | 0 | 63 / unfinished | | 230-300 | |
+| Ranges and native sending, the same pacer | 0 | 115 / unfinished | 1.5 / 4.2 | 190-220 | The pacer took each range for a download. 12% of bytes were repeated. |
+| The send window, with refusals | 0 | Most unfinished | 2.1 / 5.7 | 90-120 | **Collapse 1** |
+| Waits limit requests, not their size; no window (short) | 0 | 6.8 / unfinished | 2.9 / 12 | 390-440 | 3% repeated |
+| The same with a window of at least 120 ms (short) | 0 | 5.4 / 24 | 2.2 / 10 | 300-360 | 1% repeated |
+| Relays | 12 | 13.7 / unfinished | 3.9 / 26 | 220 | **Collapse 2**, at one hub |
+| Range uploads; window from the highest rate | 12 | Half unfinished | Unfinished | 270 | **Collapse 3.** One hub had 73% steal. |
+| Hubs tolerate a delay of 0.6 s | 12 | 6.2 / 38 | 4.1 / 15 | 300-360 | Cache fills fell from 2-9 s to 1.1 s. |
+| The same, window by pings and halved during uploads | 12 | 7.9 / unfinished | 2.2 / 6.7 | 210-310 | |
+| Uploads tolerate 0.6 s; downloads pause only on slow links; window at 75% | 12 | 3.9 / unfinished | 2.5 / 12.5 | 250-310 | Cancellations fell by about 45%. A relay lacked CPU. |
+| One range at a time after a refusal | 12 | 12.1 / unfinished | 3.0 / 8.6 | 190-270 | Three hubs had 50-65% steal, so its own gain is unknown. |
+| The same on replaced hubs, window at 70% during uploads (short) | 12 | 2.3 / 11.5 | 2.1 / 5.0 | 250-310 | A stall erased a hub's measured rate. |
+| **Window unchanged during uploads** (short) | 12 | 2.1 / 8.7 | 2.1 / 4.8 | 320 | |
+
+All three collapses have one form: **a controller shrank for a delay that it had not caused, and shrinking did not remove the delay.**
+
+1. A refusal shrank the route's window, and the range with it. Hubs then got ranges of 64 to 256 kB, nearly half of which they refused,
+   and their event loops were full at about 550 requests a second. Now a wait at the peer lowers only the number of requests.
+2. The send window shrank whenever pings were 15 ms late, which on these machines they always are, down to less than a round trip
+   of the latest rate. One hub ended at 10 MB/s. The floor now follows the highest rate of the last 30 s of backlog.
+3. Between busy hubs even a 64 kB range took 0.25 to 0.5 s, against a target of 0.2. Second copies and cache fills ended with windows
+   under 1 MB. The target is now 0.6 s at hubs, and for a site's uploads while it downloads. **A foreign delay above 0.6 s would
+   still empty these windows.** A floor from the measured rate would be more general, and was not built.
+
+## Wrong guesses
+
+- **A smaller window during uploads speeds up saves.** It did at half the window (2.2 against 4.1 s), and cost up to a third of the
+  hubs' rate. At 70% it gained nothing. The test that required a shorter queue during an upload now requires one under 80 ms.
+- **Pausing downloads helps any slow save.** On a fast link the save was slow because of its hub, and a 500 Mbit/s site lost 20 s
+  of its link, which it never recovered.
+- **Ranges of powers of two** avoid small remainders, but broke five simulated upload tests, and were dropped.
+- **Letting a route with short delays exceed the link's window** changed no test's result, and was dropped.
+
+## What stands in the way
+
+- **Saves.** The second copy shares a hub's link with 20 to 50 ranges, and under BBR each of its connections gets about as much as
+  one of them. In a traced burst the first hop mostly took 0.3 to 1.5 s and the second ended 0.3 to 2 s later. A hedge then repeats the
+  file: sites sent 1.2 to 1.4 times their bytes. The second copy should take turns in the scheduler, with the highest weight.
+- **Hubs' event loops** are 60% busy on average and full in bursts, at 250 ranges a second. In the tuning runs, a quarter to a third
+  of all requests to hubs were refused, many because the hub was still fetching the bytes.
+- **Cache fills take 0.9 s.** A fill asks the segment's two homes, of which one often lacks it, and never the hub that took the upload.
+- **Relays can send about half of a burst.** Three links of 1 Gbit/s serve ten sites, so the site links' bound needs the hubs' links too.

@@ -12,7 +12,7 @@ had no priorities and no quick refusal, and paced at a rate that started from 25
 | Weighted fair queueing, by client and priority | Strict priority would let one false claim starve all others. |
 | A refused flow keeps its position. | Otherwise a low weight is never due within 0.35 s. |
 | The window shrinks only while pings to all of three peers are late. | Slow acknowledgements cannot tell a full link from slow clients. |
-| It holds at least a round trip plus 20 ms at the highest recent rate, and half of that during an upload. | Late pings with another cause then cannot start a downward spiral. |
+| It holds at least a round trip plus 20 ms at the highest recent rate. | Late pings with another cause then cannot start a downward spiral. |
 | A relay keeps 120 ms instead of 20. | Its full downlink delays its pings. In the tests' model, 20 ms left 19% of its uplink unused. |
 | A response counts with at most what it delivers in 0.5 s, and a client with a third of the window. | Slow readers must leave room. |
 | Uploads pause streams, but no ranges, for at most a fifth of the time. | The window does not protect the event loop. |
@@ -73,5 +73,5 @@ whole file only for the last one, so that the holder of a damaged file is still 
 
 ## What remains
 
-- No figure here has real round trips. The constants of `node/window_control.py` need a full-size peak.
+- No figure here has real round trips, and all were taken with the window halved during uploads. [The full-size runs](full-size-transfers.md) removed that.
 - A link far slower than the initial window of 32 MiB admits all of its first requests, until a probe returns.
