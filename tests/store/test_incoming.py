@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from replayhub.concurrency import cancel_tasks, run_in_thread
+from replayhub.concurrency import cancel_tasks, get_time, run_in_thread
 from replayhub.errors import InvalidSegmentError, StorageFullError, UnavailableError
 from replayhub.segment.encoding import encode_segment
 from replayhub.store import files as files_module
@@ -17,6 +17,7 @@ from replayhub.store.blocks import BLOCK_BYTES, allocate_block
 from replayhub.store.chunks import READ_CHUNK_BYTES, UPLOAD_CHUNK_BYTES
 from replayhub.store.disk import DiskTemporaryFile, DiskVolume
 from replayhub.store.files import SegmentFiles
+from tests.harness.coroutines import run_simulated
 
 
 def create_segment(generator, size):
@@ -134,3 +135,27 @@ def test_ranges_in_any_order_are_verified_and_damaged_ones_replaced(tmp_path, is
 
     asyncio.run(transfer_segment())
     assert next(tmp_path.rglob(segment_id)).read_bytes() == data
+
+
+def test_waiting_blocks_are_hashed_together_so_that_a_busy_event_loop_does_not_limit_the_rate(tmp_path):
+    segment_id, data = create_segment(random.Random(0), 3 * files_module.MAX_TRANSFER_BLOCK_COUNT * BLOCK_BYTES)
+
+    async def run_after_a_second(function):
+        await asyncio.sleep(1)
+        return function()
+
+    async def yield_data():
+        yield data
+
+    @run_simulated
+    async def measure_transfer():
+        files = SegmentFiles(DiskVolume(tmp_path, is_durable=True), run_after_a_second)
+        async with files.create_incoming(segment_id, len(data)) as incoming:
+            start_time = get_time()
+            await incoming.receive(yield_data())
+            seconds = get_time() - start_time
+            await incoming.publish()
+        assert seconds == pytest.approx(6)  # One hash and one round of writes for each third.
+        assert Path(files.volume.get_path(segment_id)).read_bytes() == data
+
+    measure_transfer()

@@ -71,11 +71,17 @@ class BlockWriter:
     def has_failed(self) -> bool:
         return any(write.done() and write.exception() for write in self._writes.values())
 
+    def needs_commit(self, start: int) -> bool:
+        """Return whether all reserved ranges must be committed before `reserve_range` is called for `start`."""
+        return (
+            start // BLOCK_BYTES not in self._blocks and len(self._blocks) - len(self._writes) >= self._get_allowance()
+        )
+
     async def reserve_range(self, start: int, stop: int) -> memoryview:
         """Return the memory for the next bytes, which lie within one block. Call `commit_range` once it is filled."""
         index, block_offset = divmod(start, BLOCK_BYTES)
         if index not in self._blocks:
-            while len(self._blocks) >= self._get_allowance():
+            while self._writes and len(self._blocks) >= self._get_allowance():
                 await asyncio.shield(self._writes[oldest_index := next(iter(self._blocks))])
                 del self._blocks[oldest_index], self._writes[oldest_index]
             block = allocate_block() if self._size >= BLOCK_BYTES else memoryview(bytearray(self._size))

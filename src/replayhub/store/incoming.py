@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 import re
 from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterator
+from typing import NamedTuple
 
 from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all, get_time
 from replayhub.errors import InvalidRequestError, UnavailableError
@@ -17,6 +19,12 @@ from replayhub.store.volume import Chunk, TemporaryFile, Volume
 MAX_BATCH_SECONDS = 0.05  # On a slow link, followers do not wait for a full block.
 MAX_AWAITED_BYTES = 4 * 1024 * 1024  # A longer range starts before all of it has arrived.
 MAX_INLINE_HASH_BYTES = 256 * 1024  # Hashing a smaller file takes less time than a thread switch.
+
+
+class _Batch(NamedTuple):
+    parts: list[memoryview]
+    destination: memoryview  # In a block.
+    start: int
 
 
 class IncomingSegment:
@@ -42,6 +50,7 @@ class IncomingSegment:
         self._batch: list[memoryview] = []  # Received, and not in a block yet.
         self._batch_offset = 0
         self._batch_deadline = -math.inf
+        self._unhashed_batches: list[_Batch] = []
         self._hashing: asyncio.Task[None] | None = None
         self._range_stops: dict[int, int] = {}  # By start: ranges that are written, and not hashed yet.
         self._written_runs: list[tuple[int, int]] = []  # The start and stop of each maximal run of written ranges.
@@ -96,26 +105,35 @@ class IncomingSegment:
 
     async def _submit_batch(self) -> None:
         if self._batch:
-            if self._hashing:
+            if self._hashing and self._writer.needs_commit(self._batch_offset):
                 await asyncio.shield(self._hashing)
             view = await self._writer.reserve_range(self._batch_offset, self.received_bytes)
-            self._hashing = asyncio.create_task(self._hash_batch(self._batch, view, self._batch_offset))
+            if self._hashing and self._hashing.done():
+                self._hashing.result()
+                self._hashing = None
+            self._unhashed_batches.append(_Batch(self._batch, view, self._batch_offset))
+            self._hashing = self._hashing or asyncio.create_task(self._hash_batches())
             self._batch, self._batch_offset = [], self.received_bytes
             self._batch_deadline = get_time() + MAX_BATCH_SECONDS
 
-    async def _hash_batch(self, batch: list[memoryview], view: memoryview, start: int) -> None:
-        def copy_and_hash() -> None:
+    async def _hash_batches(self) -> None:
+        """One thread call takes all waiting batches: each call costs several iterations of a busy event loop."""
+        while batches := self._unhashed_batches:
+            self._unhashed_batches = []
+            if self.size <= MAX_INLINE_HASH_BYTES:
+                self._copy_and_hash(batches)
+            else:
+                await self._run_blocking(functools.partial(self._copy_and_hash, batches))
+            for _, view, start in batches:
+                self._writer.commit_range(start, stop := start + len(view))
+                self._release_bytes(stop)
+
+    def _copy_and_hash(self, batches: list[_Batch]) -> None:
+        for parts, view, _ in batches:
             unfilled = view
-            for part in batch:
+            for part in parts:
                 unfilled[: len(part)], unfilled = part, unfilled[len(part) :]
             self._verifier.update(view)
-
-        if self.size <= MAX_INLINE_HASH_BYTES:
-            copy_and_hash()
-        else:
-            await self._run_blocking(copy_and_hash)
-        self._writer.commit_range(start, stop := start + len(view))
-        self._release_bytes(stop)
 
     def _release_bytes(self, stop: int) -> None:
         """Let followers read the hashed bytes before `stop`."""
