@@ -106,20 +106,24 @@ def test_block_is_reused_only_after_its_last_view_is_released():
 
 @pytest.mark.parametrize("is_durable", [False, True])
 @pytest.mark.parametrize("damaged_index", [None, 0, 3])
-def test_ranges_in_any_order_are_verified_and_damaged_ones_replaced(tmp_path, is_durable, damaged_index):
+@pytest.mark.parametrize("group_length", [1, 2, 4])
+def test_ranges_in_any_order_are_verified_and_damaged_ones_replaced(tmp_path, is_durable, damaged_index, group_length):
     generator, size, range_bytes = random.Random(f"{is_durable}/{damaged_index}"), 5_000_001, 1_000_000
     segment_id, data = create_segment(generator, size)
     files = SegmentFiles(DiskVolume(tmp_path, is_durable=is_durable), run_in_thread)
     ranges = {start: data[start : start + range_bytes] for start in range(0, size, range_bytes)}
 
+    def split_range(start):
+        view = memoryview(bytes(range_bytes) if start // range_bytes == damaged_index else ranges[start])
+        return view[:7], view[7:300_000], view[300_000:]
+
     async def transfer_segment():
         async with files.create_incoming(segment_id, size) as incoming:
             with incoming.open_follower() as follow_chunks:
                 follower = asyncio.create_task(collect_chunks(follow_chunks(0, size)))
-                for start in generator.sample(list(ranges), len(ranges)):
-                    is_damaged = start // range_bytes == damaged_index
-                    view = memoryview(bytes(range_bytes) if is_damaged else ranges[start])
-                    await incoming.write_range(start, view[:7], view[7:300_000], view[300_000:])
+                starts = generator.sample(list(ranges), len(ranges))
+                for index in range(0, len(starts), group_length):
+                    await incoming.write_ranges({start: split_range(start) for start in starts[index:][:group_length]})
                 if damaged_index is None:
                     await incoming.verify_ranges()
                     assert await follower == data
@@ -127,7 +131,7 @@ def test_ranges_in_any_order_are_verified_and_damaged_ones_replaced(tmp_path, is
                     with pytest.raises(InvalidSegmentError):
                         await incoming.verify_ranges()
                     incoming.discard_hash()
-                    await incoming.write_range(damaged_index * range_bytes, ranges[damaged_index * range_bytes])
+                    await incoming.write_ranges({damaged_index * range_bytes: [ranges[damaged_index * range_bytes]]})
                     await incoming.verify_ranges()
                     with pytest.raises(UnavailableError, match="aborted"):
                         await follower

@@ -29,15 +29,15 @@ def test_range_is_served_once_it_is_written_and_located_unless_a_rename_is_due(f
             async with files.create_incoming(SEGMENT_ID, SIZE) as incoming:
                 read_chunks, locate_range, prepare_range = stack.enter_context(incoming.open_range_follower())
                 preparation = asyncio.create_task(prepare_range(1000, SIZE))
-                await incoming.write_range(MIDDLE, DATA[MIDDLE:])
+                await incoming.write_ranges({MIDDLE: [DATA[MIDDLE:]]})
                 await asyncio.sleep(0)
                 assert not preparation.done()
                 assert await locate_range(1000, SIZE) is None
-                await incoming.write_range(1000, DATA[1000:MIDDLE])
+                await incoming.write_ranges({1000: [DATA[1000:MIDDLE]]})
                 assert await preparation > 0
                 assert Path(await locate_range(1000, SIZE)).read_bytes()[1000:] == DATA[1000:]
                 assert await read_range(read_chunks, 1000, SIZE) == DATA[1000:]
-                await incoming.write_range(0, DATA[:1000])
+                await incoming.write_ranges({0: [DATA[:1000]]})
                 assert await locate_range(MIDDLE, SIZE) is None
                 await incoming.publish()
             assert await locate_range(MIDDLE, SIZE) == files.volume.get_path(SEGMENT_ID)
@@ -51,13 +51,13 @@ def test_no_range_of_a_damaged_file_is_served_after_its_hash_has_failed(files):
             async with files.create_incoming(SEGMENT_ID, SIZE) as incoming:
                 read_chunks, locate_range, prepare_range = stack.enter_context(incoming.open_range_follower())
                 whole_read = asyncio.create_task(read_range(read_chunks, 0, SIZE))
-                await incoming.write_range(0, DATA[: MIDDLE - 1] + bytes([DATA[MIDDLE - 1] ^ 1]))
-                await incoming.write_range(MIDDLE, DATA[MIDDLE:])
+                await incoming.write_ranges({0: [DATA[: MIDDLE - 1] + bytes([DATA[MIDDLE - 1] ^ 1])]})
+                await incoming.write_ranges({MIDDLE: [DATA[MIDDLE:]]})
                 assert await locate_range(MIDDLE, SIZE) is None
                 for read in (whole_read, prepare_range(0, MIDDLE), read_range(read_chunks, MIDDLE, SIZE)):
                     with pytest.raises(UnavailableError, match="aborted"):
                         await read
-                await incoming.write_range(0, DATA[:MIDDLE])
+                await incoming.write_ranges({0: [DATA[:MIDDLE]]})
                 await incoming.verify_ranges()
                 await incoming.publish()
             assert await locate_range(MIDDLE, SIZE) is None  # This follower may have read the damaged byte.
@@ -71,7 +71,7 @@ def test_wait_for_a_missing_range_ends_with_the_transfer(files):
             async with files.create_incoming(SEGMENT_ID, SIZE) as incoming:
                 _, _, prepare_range = stack.enter_context(incoming.open_range_follower())
                 preparation = asyncio.create_task(prepare_range(MIDDLE, SIZE))
-                await incoming.write_range(0, DATA[:MIDDLE])
+                await incoming.write_ranges({0: [DATA[:MIDDLE]]})
             with pytest.raises(UnavailableError, match="aborted"):
                 await preparation
 

@@ -7,9 +7,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from replayhub.concurrency import Signal
-from replayhub.errors import (
-    ReplayHubError,
-)
+from replayhub.errors import ReplayHubError
 from replayhub.node.links import HubLink
 from replayhub.node.relay_links import RelayLink
 from replayhub.store.incoming import IncomingSegment
@@ -78,3 +76,13 @@ class SegmentDownload:
     def add_step(self, step: Step) -> None:
         self.steps.append(step)
         self.changed.notify()
+
+    def take_writes(self, version: Version) -> dict[int, list[Chunk]]:
+        """Remove the next steps while they write to `version`. On a busy event loop, a call for each would be slow."""
+        ranges = {}
+        while self.steps and not isinstance(step := self.steps[0], Exception):
+            if not isinstance(write := step[0], events.WriteRange) or write.version != version:
+                break
+            ranges[write.start] = step[1]
+            self.steps.popleft()
+        return ranges

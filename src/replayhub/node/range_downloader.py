@@ -146,7 +146,7 @@ class RangeDownloader:
                         files[version].record_etag(version.tag.removeprefix("etag "))
                     download.incoming = files[version]
                     download.changed.notify()
-                    await files[version].write_range(start, *chunks)
+                    await files[version].write_ranges({start: chunks, **download.take_writes(version)})
                 case events.VerifyFile(version=version), _:
                     is_correct = await self._publish_file(download, files[version])
                     self._driver.submit_events(events.FileVerified(download, is_correct))

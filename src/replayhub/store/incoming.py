@@ -5,7 +5,7 @@ import contextlib
 import functools
 import math
 import re
-from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterable, Awaitable, Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all, get_time
@@ -150,35 +150,39 @@ class IncomingSegment:
         finally:
             await self._writer.wait_for_writes()
 
-    async def write_range(self, start: int, *chunks: Chunk) -> None:
-        """An alternative to `receive`: write disjoint ranges in any order, one at a time, then call `verify_ranges`.
+    async def write_ranges(self, ranges: Mapping[int, Sequence[Chunk]]) -> None:
+        """An alternative to `receive`: write disjoint `ranges`, by start, one call at a time. Then `verify_ranges`.
 
         Bytes are hashed in order: from memory if they are next, and otherwise from the file, once the gap is filled.
         """
-        stop = start + sum(map(len, chunks))
-        self._range_stops[start] = stop
+        stops = {start: start + sum(map(len, chunks)) for start, chunks in sorted(ranges.items())}
+        self._range_stops.update(stops)
         hashed_stop = self.received_bytes
         while self._is_hashing_ranges and hashed_stop in self._range_stops:
             hashed_stop = self._range_stops.pop(hashed_stop)
-        is_next = hashed_stop > self.received_bytes
         self._is_completing = hashed_stop == self.size
 
         def write_and_hash() -> None:
-            self._file.write_chunks(start, chunks)
-            if is_next:
-                for chunk in chunks:
+            for start in stops:
+                self._file.write_chunks(start, ranges[start])
+            offset = self.received_bytes
+            for start in (start for start in stops if self.received_bytes <= start < hashed_stop):
+                self._hash_file(offset, start)
+                for chunk in ranges[start]:
                     self._verifier.update(chunk)
-                self._hash_file(stop, hashed_stop)
+                offset = stops[start]
+            self._hash_file(offset, hashed_stop)
 
         try:
-            await defer_cancellation(asyncio.ensure_future(self._run_blocking(write_and_hash)))
-            if is_next:
+            await self._run_blocking(write_and_hash)
+            if hashed_stop > self.received_bytes:
                 self.received_bytes = hashed_stop
                 self._release_bytes(hashed_stop)
         except InvalidRequestError:  # `verify_ranges` raises it again.
             self.discard_hash()
         if self._is_hashing_ranges:
-            self._record_written_range(start, stop)
+            for start, stop in stops.items():
+                self._record_written_range(start, stop)
 
     def _record_written_range(self, start: int, stop: int) -> None:
         for run in [run for run in self._written_runs if run[0] <= stop and start <= run[1]]:
@@ -210,7 +214,7 @@ class IncomingSegment:
     async def verify_ranges(self) -> None:
         """Raise InvalidSegmentError unless the file is correct. Then call `discard_hash` before the next write."""
         if not self._is_hashing_ranges:
-            await defer_cancellation(asyncio.ensure_future(self._run_blocking(lambda: self._hash_file(0, self.size))))
+            await self._run_blocking(lambda: self._hash_file(0, self.size))
         self._release_bytes(self.size)
 
     async def wait_until_readable(self, offset: int, verifier: SegmentVerifier | None = None) -> int:
