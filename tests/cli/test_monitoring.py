@@ -114,7 +114,7 @@ def test_checks_name_a_hub_that_cannot_list_and_the_hub_that_it_awaits(start_net
     network.hubs[0].stop()
     network.hubs[0].start()
     network.hubs[0].wait_until_ready()
-    expected = "hub-1 cannot list segments or finish a drain: it has yet to ask hub-3"
+    expected = "hub-1 cannot list segments or finish a drain: it has yet to catch up with hub-3"
     for arguments in (["status", "--check"], ["verify"], ["prune", "a" * 64, "--dry-run", "--hub", "hub-1"]):
         result = network.run_admin_cli(*arguments, expected_exit_code=1)
         assert expected in result.stdout + result.stderr

@@ -87,7 +87,7 @@ def test_hub_on_a_snapshot_neither_vouches_nor_lists_before_it_has_recovered(sta
     network.wait_until_listed([segment_id])
     network.sites[0].kill()
     backup_path = hub.back_up_data()
-    wait_until(lambda: all(link.is_up for link in hub.get_status().links))
+    wait_until(lambda: all(link.is_up for node in network.hubs for link in node.get_status().links))
     uninformed_hub.stop()
     hub.channel.call(PruneSegments([segment_id], "recalled"))
     partner.kill()

@@ -261,8 +261,9 @@ class FaultInjector:
         if not machine.node or self._operator.joining_names:
             return False
         incarnation = machine.node.disk.get_version().incarnation.to_bytes(8)
-        sql = "SELECT 1 FROM node_state WHERE key = 'disk_state/' || ? AND instr(value, ?)"
-        return all(hub.query(sql, machine.name, incarnation) for hub in hubs if hub is not machine)
+        key = f"{'witness' if machine.is_hub else 'disk_state'}/{machine.name}"
+        sql = "SELECT 1 FROM node_state WHERE key = ? AND instr(value, ?)"
+        return all(hub.query(sql, key, incarnation) for hub in hubs if hub is not machine)
 
     async def inject_lost_catalog(self):
         if self._losses.begin_loss(machine := self._choose_machine()):

@@ -107,9 +107,7 @@ class SimulatedOperator:
                     for item in self._running_dead_removals
                 )
             sealed = [other.node for other in self._world.hubs if other.node and other.node.follower.is_sealed]
-            request.abandon_last_copies |= any(
-                hub.name in node.rollback_check.list_unanswered_hubs() for node in sealed
-            )
+            request.abandon_last_copies |= any(hub.name in node.catch_up.list_awaited_hubs() for node in sealed)
             recovering = [other.node for other in self._world.hubs if other.node and other.node.disk.is_recovering]
             request.abandon_last_copies |= any(hub.name in node.readiness.list_awaited_hubs() for node in recovering)
             if match := re.search(r"has not answered since the start of (.+?), which", refusal):
@@ -127,8 +125,8 @@ class SimulatedOperator:
         for name in names:
             is_justified = self._oracle.unconfirmed_end_times.get(name, -math.inf) >= request_time
             self._oracle.require(is_justified, f"R13: the removal of {dead_hub.name} awaits {name}, which is confirmed")
-        checks = [hub.node.rollback_check for hub in self._world.hubs if hub.node and hub.name in names]
-        return any(dead_hub.name in check.list_unanswered_hubs() for check in checks)
+        catch_ups = [hub.node.catch_up for hub in self._world.hubs if hub.node and hub.name in names]
+        return any(dead_hub.name in catch_up.list_awaited_hubs() for catch_up in catch_ups)
 
     def restore_capacity(self):
         """Raise the caps to make up for hubs that were removed without consent. Return whether any hub restarts."""

@@ -7,7 +7,6 @@ from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get_kind
 from replayhub.catalog.settings import HubMember, SiteEpoch, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
-from replayhub.errors import UnavailableError
 from replayhub.site.recovery.procedure import EPOCH_KEY
 from replayhub.site.site import Site
 from replayhub.transport.messages.admin import RemoveHub
@@ -109,12 +108,11 @@ class Oracle:
             if required_ids and (node.quorum.has_complete_read if machine.is_hub else is_presuming(node)):
                 self._check_confirmed_prunes(node, required_ids)
                 required_ids = None
-            if checked_state != (
-                state := (node.database.commit_count, node.is_ready, node.rollback_check.is_confirmed)
-            ):
+            is_complete = node.catch_up.is_complete if machine.is_hub else node.rollback_check.is_confirmed
+            if checked_state != (state := (node.database.commit_count, node.is_ready, is_complete)):
                 checked_state = state
                 end_time = min(self.unconfirmed_end_times.get(node.name, math.inf), self._world.loop.time())
-                self.unconfirmed_end_times[node.name] = end_time if node.rollback_check.is_confirmed else math.inf
+                self.unconfirmed_end_times[node.name] = end_time if is_complete else math.inf
                 self._check_catalog(node)
                 if machine.is_hub:
                     self._caps.observe_settings(node.name, node.catalog.settings, self.pruned_ids)
@@ -198,7 +196,7 @@ class Oracle:
                 self._effective_heads[stream] = head
                 copy_count = self.count_record_copies(stream, head)
                 self.require(copy_count >= self.required_copy_count, f"R2: {node.name} applied a record on one hub")
-        if node.rollback_check.is_confirmed or node.disk.is_recovering:
+        if node.name in self.undetected_rollback_names and (node.catch_up.is_complete or node.disk.is_recovering):
             self.undetected_rollback_names.discard(node.name)
         if not node.is_ready:
             return
@@ -220,10 +218,7 @@ class Oracle:
             expected_pruned_ids = expected_pruned_ids - self._lost_pruned_ids[node.name]
             expected_ids = expected_ids - self._lost_ids[node.name]
         if node.name in self.undetected_rollback_names:
-            try:
-                node.check_disk_confirmed()
-            except UnavailableError:
-                return  # R11: it refuses to list.
+            return  # Q3: until it is complete, it needs only the confirmed prunes, and lists only with those.
         self.require(not expected_pruned_ids & live_ids, f"P5: {node.name} lists a pruned segment")
         self.require(expected_pruned_ids <= pruned_ids, f"P5: {node.name} forgot a prune")
         self.require(expected_ids <= live_ids | pruned_ids, f"P3: the listing of {node.name} shrank")

@@ -11,7 +11,6 @@ from replayhub.hub.replicas.index import ReplicaState
 from replayhub.hub.replicas.scrub import Scrubber
 from replayhub.store.files import CATALOG_RESERVE_BYTES
 from replayhub.transport.messages.admin import RemoveHub, ScrubReplicas
-from replayhub.transport.messages.recovery import DiskState, SwapDiskState
 from replayhub.transport.messages.status import GetStatus
 from tests.harness.scripted_world import run_script
 from tests.simulation.test_disk_errors import raise_disk_error
@@ -139,25 +138,6 @@ def test_cached_copy_is_restored_while_members_are_down(stopped_role):
         assert len(set(world.list_holders(segment_id)) - set(stopped_hubs)) == 2
 
     run_script(run_scenario, hub_count=4, repair_delay_seconds=5)
-
-
-def test_peers_store_the_progress_of_a_hub_and_then_become_idle():
-    async def run_scenario(world):
-        await world.save_segments(1)
-        await asyncio.sleep(5)
-        versions = {hub.name: hub.node.disk.get_version() for hub in world.hubs}
-        await save_uncached_segments(world, 3)
-        for hub in world.hubs:
-            for name in versions.keys() - {hub.name}:
-                stored = hub.node.database.get_value(f"disk_state/{name}", DiskState)
-                assert stored.version.commit_count > versions[name].commit_count
-        await asyncio.sleep(5)
-        messages = []
-        world.observe_messages(messages.append)
-        await asyncio.sleep(10)
-        assert not any(isinstance(message, SwapDiskState) for message in messages)
-
-    run_script(run_scenario)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

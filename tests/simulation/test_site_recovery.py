@@ -55,7 +55,7 @@ def test_site_skips_a_hub_that_has_synced_since_the_removal():
         await asyncio.sleep(10)
         assert all(list_synced_removals(hub.node.catalog, offline_hub.name) == [dead_hub.name] for hub in other_hubs)
         offline_hub.start()  # R11: until it has answered, the others may have been rolled back.
-        await world.wait_until(lambda: all(hub.node.rollback_check.is_confirmed for hub in other_hubs))
+        await world.wait_until(lambda: all(hub.node.catch_up.is_complete for hub in other_hubs))
         offline_hub.crash()
         site.replace_disk()
         site.start()

@@ -184,7 +184,7 @@ def test_assume_no_rollback_waives_only_the_answer_of_the_dead_hub(world):
     restart_machines(world, [restarted_hub])
     unanswered_names = [running_hub.name, dead_hub.name]
     with (
-        mock.patch.object(restarted_hub.node.rollback_check, "list_unanswered_hubs", return_value=unanswered_names),
-        pytest.raises(ConflictError, match=f"check of {restarted_hub.name} also lacks"),
+        mock.patch.object(restarted_hub.node.catch_up, "list_awaited_hubs", return_value=unanswered_names),
+        pytest.raises(ConflictError, match=f"catch-up of {restarted_hub.name} also lacks"),
     ):
         world.call_node(checking_hub, RemoveHub(dead_hub.name, is_dead=True, assume_no_rollback=True))

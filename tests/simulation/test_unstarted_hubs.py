@@ -1,8 +1,7 @@
-"""An added hub can be a second copy from its first start, so a rollback check awaits it (R11)."""
+"""An added hub can be a second copy from its first start, so a starting hub must catch up with it (Q3)."""
 
 import pytest
 
-from replayhub.errors import UnavailableError
 from replayhub.transport.messages.admin import RemoveHub
 from tests.harness import publish_saved
 from tests.simulation.test_rollback_witnesses import restart_machines
@@ -40,8 +39,7 @@ def test_rolled_back_hub_awaits_an_added_hub_that_only_a_third_hub_has_seen(worl
     restored_hub._bootstrap_settings = third_hub._bootstrap_settings = bootstrap_settings
     third_hub.start()
     roll_back_hub(world, restored_hub)
-    with pytest.raises(UnavailableError, match=added_hub.name):
-        restored_hub.node.check_disk_confirmed()
+    assert restored_hub.node.catch_up.list_awaited_hubs() == [added_hub.name]
 
 
 @pytest.mark.parametrize("world", [2, 3], indirect=True)

@@ -109,7 +109,7 @@ def remove_hub(
     if abandon_last_copies and not is_dead:
         raise click.UsageError("--abandon-last-copies needs --dead. A drain abandons nothing.")
     if assume_no_rollback and not is_dead:
-        raise click.UsageError("--assume-no-rollback needs --dead. A hub that drains answers rollback checks itself.")
+        raise click.UsageError("--assume-no-rollback needs --dead. A hub that drains hands over its records.")
     client = NetworkClient.from_admin_kit(kit_path, REQUEST_TIMEOUT_SECONDS)
     request = RemoveHub(name, is_dead, reason, allow_shrink, abandon_last_copies, assume_no_rollback)
     is_member = not membership.is_removed(client, name)

@@ -116,8 +116,8 @@ def command(
             if incompleteness and not (status := client.fetch_status(hub.name)).may_list:
                 names = ", ".join(status.unanswered_hubs) or "its peers"
                 raise UnavailableError(
-                    f"Nothing was pruned. The selected hub cannot list segments: it has yet to ask {names} "
-                    "whether its disk was rolled back. Start, reconnect or remove those hubs, or prune by ID."
+                    f"Nothing was pruned. The selected hub cannot list segments: it has yet to catch up with {names} "
+                    "since its start. Start, reconnect or remove those hubs, or prune by ID."
                 )
             plan.select_matches(segment_filter, explicit_ids)
             if since is not None or until is not None:  # A later run of --older-than alone selects them.

@@ -134,8 +134,8 @@ def describe_single_copies(hub: HubStatus) -> str:
 def describe_unanswered_hubs(hub: HubStatus) -> str:
     actions = "finish a drain" if hub.may_list else "list segments or finish a drain"
     return (
-        f"{hub.name} cannot {actions}: it has yet to ask {', '.join(hub.unanswered_hubs)} "
-        "whether its disk was rolled back. Start, reconnect or remove those hubs."
+        f"{hub.name} cannot {actions}: it has yet to catch up with {', '.join(hub.unanswered_hubs)} "
+        "since its start. Start, reconnect or remove those hubs."
     )
 
 

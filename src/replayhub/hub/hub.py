@@ -9,11 +9,12 @@ import msgspec
 
 from replayhub.catalog.settings import Setting
 from replayhub.catalog.vectors import count_missing
-from replayhub.concurrency import repeat_forever
+from replayhub.concurrency import gather_all, repeat_forever
 from replayhub.errors import UnavailableError
 from replayhub.hub.auth.authentication import Authenticator
 from replayhub.hub.auth.authorization import act_for_principal
 from replayhub.hub.catalog.anti_entropy import AntiEntropy
+from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.hub.catalog.conflict_resolution import ConflictResolver
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.catalog.removal_syncs import RemovalSyncs
@@ -21,7 +22,6 @@ from replayhub.hub.membership import changes
 from replayhub.hub.quorum.quorum_sync import QuorumSync
 from replayhub.hub.quorum.voter_changes import VoterChanges
 from replayhub.hub.recovery.disk_gossip import DiskGossip
-from replayhub.hub.recovery.disk_states import ProgressFilter
 from replayhub.hub.recovery.readiness import Readiness
 from replayhub.hub.replicas.index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas.scrub import LISTING_RETRY_SECONDS, Scrubber
@@ -98,6 +98,9 @@ class Hub(Node):
         tie_breaker = ConflictResolver(self.catalog.settings, self.author, self.durable_files, self.links)
         self.auditor.break_tie = tie_breaker.prepare_replacement
         self.sync = AntiEntropy(self, self.get_hub_state, self.check_serving)
+        self.catch_up = CatchUp(
+            self.name, self.catalog, self.links, self.disk, self.drain_seal, self.sync.get_reported_removals
+        )
         self.quorum = QuorumSync(self.name, self.catalog, self.links, self.disk)
         self.voter_changes = VoterChanges(self.name, self.catalog, self.quorum, self.author, environment.create_nonce)
         self.replicas = ReplicaStore(self, options.storage_cap)
@@ -120,15 +123,15 @@ class Hub(Node):
         self.task_monitor = TaskMonitor()
         self.reports = SiteReports(self, self.author)
         self.report_copier = ReportReplicator(self, self.reports, lambda: self.quorum.has_complete_read)
-        self.readiness = Readiness(self, self.scrubber.adopt_all_files, self.report_copier.restore_reports)
+        self.readiness = Readiness(self, self.scrubber.adopt_all_files, self._restore_site_data)
         self.disk_gossip = DiskGossip(self, self.sync.check_peer_access)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.retention = enforcer.Retention(
-            self, self.author, self.reports, options.storage_cap, allow_shrink=options.allow_shrink
+            self, self.author, self.reports, self.catch_up, options.storage_cap, allow_shrink=options.allow_shrink
         )
         self.membership = changes.Membership(
-            self, self.author, self.replicas, self.sync, self.surveyor, self.handle_get_status
+            self, self.author, self.replicas, self.sync, self.surveyor, self.catch_up, self.handle_get_status
         )
         self.scheduler = SendScheduler()
         disk_runners = (self.durable_files.incoming_runner, self.database.runner)
@@ -140,13 +143,12 @@ class Hub(Node):
         self.routes = create_routes(self)
 
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:
-        progress = ProgressFilter(lambda: (self.sync.get_stored_heads(), self.replicas.index.get_stored_bytes()))
         repeat_step = self.task_monitor.repeat_step
         return [
             self.links.run_for_each(self.sync.maintain_link),
             self.links.run_for_each(self.removal_syncs.track_peer),
             self.links.run_for_each(self.report_copier.follow_peer),
-            self.rollback_check.run(progress.consume_change, max_unanswered_count=0),
+            repeat_forever(self.catch_up.relay_inquiries),
             self.disk_gossip.run(),
             self.readiness.complete_startup(),
             repeat_forever(self.quorum.complete_start),
@@ -175,6 +177,9 @@ class Hub(Node):
             repeat_forever(self.retention.enforce_cap, enforcer.CHECK_INTERVAL_SECONDS),
         ]
 
+    async def _restore_site_data(self) -> None:
+        await gather_all(self.report_copier.restore_reports(), self.disk_gossip.restore_states())
+
     def list_admission_pools(self) -> list[AdmissionPool]:
         return [*super().list_admission_pools(), *self.upload_requests.pools, *self.reads.pools]
 
@@ -192,15 +197,18 @@ class Hub(Node):
 
     @property
     def may_list(self) -> bool:
-        """Q3: it has read every confirmed prune, or else all peers have answered its rollback check (R11)."""
+        """Q3: it has read every confirmed prune, or else it has caught up with every member."""
         if self.quorum.has_complete_read:
             return not (self._catalog_stall or self.readiness.get_listing_obstacle())
-        return self.is_ready and self.rollback_check.is_confirmed
+        return self.is_ready and self.catch_up.is_complete
 
     def check_may_list(self) -> None:
         self.check_serving()
         if not self.may_list:
-            self.check_disk_confirmed()
+            raise UnavailableError(
+                f"{self.name} cannot list segments: it reaches no majority of the hubs, and has yet to catch up with "
+                f"{', '.join(self.catch_up.list_awaited_hubs())}. Use another hub, or start or remove those hubs."
+            )
 
     def check_serving(self) -> None:
         """Q3: a hub that may list also saves, syncs and serves, even if its recovery still awaits absent members."""
@@ -233,10 +241,11 @@ class Hub(Node):
             disk=self.disk.get_version(),
             is_ready=self.is_ready,
             is_recovering=self.disk.is_recovering,
-            is_unconfirmed=not self.rollback_check.is_confirmed,
+            is_unconfirmed=not self.catch_up.is_complete,
             is_salvaging=self.disk.is_recovering and self.readiness.salvage.is_pending,
             is_joining=self.readiness.is_joining(),
             report_state=self.report_copier.get_voter_state(),
+            inquiries=self.catch_up.inquiries,
             is_accepting=self.replicas.is_accepting,
             has_peer=self.sync.has_peer(),
             unreachable_hubs=self.links.list_unreachable_names(),
@@ -302,8 +311,7 @@ class Hub(Node):
         await self.replicas.verify_replica(segment_id, should_decompress=True)
 
     async def handle_vouch(self, principal: Principal, request: replication.VouchForReplicas) -> replication.Holdings:
-        if not self.rollback_check.is_complete:
-            raise UnavailableError(f"Hub {self.name} has yet to ask another hub whether its disk was rolled back.")
+        self.sync.check_synced()
         return await self.surveyor.handle_vouch(principal, request)
 
     async def handle_get_status(self, principal: Principal, _request: status.GetStatus) -> status.HubStatus:
@@ -320,7 +328,7 @@ class Hub(Node):
             state=self._get_state_name(),
             waiting_for=[] if self.is_ready else self.readiness.list_awaited_hubs(),
             may_list=self.may_list,
-            unanswered_hubs=self.rollback_check.list_unanswered_hubs(),
+            unanswered_hubs=self.catch_up.list_awaited_hubs(),
             recovery_fault=self.readiness.salvage.fault or self.readiness.get_startup_fault(),
             replica_count=sum(group.replica_count for group in held),
             replica_bytes=self.replicas.index.get_stored_bytes(),

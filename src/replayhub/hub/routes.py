@@ -29,7 +29,7 @@ OPERATORS: tuple[Role, ...] = ("operator",)
 def create_routes(hub: "Hub") -> dict[type[Request[Any]], Route]:
     schemas = SchemaRequests(hub.author)
     credentials = hub.access
-    catalog = CatalogRequests(hub, hub.author, hub.sync, hub.check_may_list)
+    catalog = CatalogRequests(hub, hub.author, hub.sync, hub.catch_up, hub.check_may_list)
     recalls = RecallRequests(hub, hub.author, hub.replicas.index, hub.reports)
     batches = BatchReader(
         hub,
@@ -50,7 +50,7 @@ def create_routes(hub: "Hub") -> dict[type[Request[Any]], Route]:
         sync.GetRecords: serve(HUBS + SITES, catalog.handle_get_records),
         sync.GetRangeHashes: serve(HUBS + SITES, catalog.handle_get_range_hashes),
         recovery.GetRemovalSync: Route(SITES, hub.removal_syncs.handle_get),
-        recovery.SwapDiskState: Route(HUBS + SITES, hub.disk_gossip.states.handle_swap),
+        recovery.SwapDiskState: Route(SITES, hub.disk_gossip.states.handle_swap),
         recovery.RelayDiskInquiry: Route(SITES, hub.disk_gossip.handle_inquiry),
         recovery.ExchangeDiskEvidence: Route(HUBS, hub.disk_gossip.handle_exchange),
         replication.SurveyReplicas: Route(HUBS, hub.surveyor.handle_survey),

@@ -159,14 +159,6 @@ class Node(abc.ABC):
         if reason := self.get_not_ready_reason():
             raise UnavailableError(f"{self.name} {reason}.")
 
-    def check_disk_confirmed(self) -> None:
-        if not self.rollback_check.is_confirmed:
-            names = ", ".join(self.rollback_check.list_unanswered_hubs()) or "the hubs"
-            raise UnavailableError(
-                f"{self.name} cannot list segments: it reaches no majority of the hubs, and has yet to ask {names} "
-                "whether its disk was rolled back. Use another hub, or start or remove the hubs that are down."
-            )
-
     def check_not_recovering(self) -> None:
         if self.disk.is_recovering:
             self.check_ready()

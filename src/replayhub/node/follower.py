@@ -19,7 +19,15 @@ from replayhub.concurrency import cancel_tasks, get_time
 from replayhub.errors import ConfigurationError, ReplayHubError, UnreachableError
 from replayhub.node.drain_seal import DrainSeal
 from replayhub.node.links import CompletedSync, HubLink
-from replayhub.transport.messages.sync import MAX_SYNC_ID_COUNT, HubSignature, HubState, Ping, Sync, SyncResponse
+from replayhub.transport.messages.sync import (
+    MAX_SYNC_ID_COUNT,
+    DiskVersion,
+    HubSignature,
+    HubState,
+    Ping,
+    Sync,
+    SyncResponse,
+)
 
 POLL_SECONDS = 1.0
 RESPONSE_TIMEOUT_SECONDS = 1.5
@@ -60,6 +68,7 @@ class CatalogFollower:
     ) -> None:
         self.peer_checks: PeerChecks | None = None
         self.report_missed_records: Callable[[], None] = lambda: None  # Called once an overdue record is stored.
+        self.check_witness: Callable[[HubLink, DiskVersion], Awaitable[None]] | None = None  # Set by a hub.
         self._needs_signature: dict[str, bool] = {}
         self._catalog = catalog
         self._seal = seal
@@ -153,6 +162,8 @@ class CatalogFollower:
             self.peer_checks.record_process(link, exchange_number, response.hub.disk.incarnation)
             self.peer_checks.record_removals(link, response.removed_hubs)
             await self.peer_checks.check_membership(link.name)
+        if self.check_witness and response.witnessed_disk:
+            await self.check_witness(link, response.witnessed_disk)
         if link.session != session:
             return False  # R12: the response may be from a process whose disk has been replaced since.
         link.observe_state(response.hub)

@@ -1,8 +1,8 @@
 """Asks the hubs whether they have seen a later state of this node's disk, and has them store the present one.
 
 A snapshot or a directory that was moved back looks intact from the inside, so only another node can reveal it.
-Hubs copy each stored state to their peers, so a site needs the answers of all hubs but one. A hub can acknowledge a
-record with any single peer, so it needs those of all others. Hubs relay the answers that a node cannot get directly.
+Hubs copy each stored state to their peers, so a site needs the answers of all hubs but one.
+Hubs relay the answers that it cannot get directly.
 """
 
 import asyncio
@@ -32,7 +32,6 @@ class RollbackCheck:
         self._links = links
         self._stored_states: dict[HubLink, DiskState] = {}
         self._witness_names: set[str] = set()  # The hubs whose direct or relayed answers this process has checked.
-        self._skipped_names: set[str] = set()
         self._has_attempted = False
 
     async def run(self, needs_progress: Callable[[HubLink], bool], max_unanswered_count: int) -> None:
@@ -55,19 +54,12 @@ class RollbackCheck:
         """Return the hubs whose answers this node lacks, until it has enough."""
         if self.is_confirmed:
             return []
-        excluded_names = self._witness_names | self._skipped_names
-        return [link.name for link in self._links if link.name not in excluded_names]
+        return [link.name for link in self._links if link.name not in self._witness_names]
 
     def confirm_by_majority(self) -> None:
         """Q3: await no further hub. The caller has had a complete read, and has proven or recovered the disk."""
         self.is_confirmed = True
         self._links.changed.notify()
-
-    def skip_hubs(self, hub_names: set[str]) -> None:
-        """Do not await `hub_names`. The caller must know that their answers are no longer required."""
-        if not hub_names <= self._skipped_names:
-            self._skipped_names |= hub_names
-            self._links.changed.notify()
 
     async def relay_inquiries(
         self, send_inquiry: Callable[[RelayDiskInquiry], Awaitable[dict[str, WitnessedDisk]]]

@@ -12,6 +12,7 @@ from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
 from replayhub.errors import InvalidRequestError, PermissionDeniedError, UnavailableError
 from replayhub.hub.catalog.peer_authentication import PeerAuthenticator, repeats_nonce
 from replayhub.hub.catalog.relay_schedule import RelaySchedule
+from replayhub.hub.catalog.witnesses import PeerWitnesses
 from replayhub.node.base import Node
 from replayhub.node.follower import POLL_SECONDS, SYNC_ID_LIMIT
 from replayhub.node.links import HubLink
@@ -41,6 +42,8 @@ class AntiEntropy:
         self._trust = node.follower.peer_checks = PeerAuthenticator(node.name, node.links, node.environment.signer)
         self._relays = RelaySchedule(node.catalog, node.links, node.environment.random)
         node.follower.report_missed_records = self._relays.broadcast_records
+        self._witnesses = PeerWitnesses(node.database, node.links, node.disk)
+        node.follower.check_witness = self._witnesses.check_version
         self._last_poll_times: dict[str, float] = {}
         self._backlog_link: HubLink | None = None
         self._backlog_request_time = 0.0
@@ -79,9 +82,9 @@ class AntiEntropy:
         return get_time() - self._last_poll_times.get(link.name, -math.inf) < PEER_SILENCE_SECONDS
 
     async def handle_sync(self, principal: Principal, request: Sync) -> SyncResponse:
-        await self._node.disk.check_witness(request.witnessed_disk, principal.name)
         if principal.role == "hub":
             return await self._answer_peer(self._node.links.get_link(principal.name), request)
+        await self._node.disk.check_witness(request.witnessed_disk, principal.name)
         if request.sender or request.runs:
             raise PermissionDeniedError("Only a hub may supply catalog records.")
         self._node.clock.record_site_time(principal.name, request.time)
@@ -102,10 +105,13 @@ class AntiEntropy:
             raise InvalidRequestError(f"A sync request with the token of {link.name} must name it as its sender.")
         if request.session:  # A first request must not wait: its sender's own check waits for the response.
             await self._trust.check_membership(link.name)
+        await self._witnesses.check_version(link, request.witnessed_disk)
         self._trust.check_process(link, request.sender.disk.incarnation)
         link.observe_state(request.sender)
         self._last_poll_times[link.name] = get_time()
-        session = link.session
+        session, witnessed_disk = link.session, link.witnessed_disk
+        if request.session == session and not link.is_up:  # It has had the earlier version in a response.
+            link.witnessed_disk = request.sender.disk
         heads = self._catalog.vector.expand(request.summary)
         link.heads = link.heads if heads is None else heads
         is_verified = self._trust.verify_sender(link, request, is_recovering=self._node.disk.is_recovering)
@@ -126,6 +132,7 @@ class AntiEntropy:
         response = self._create_response(self.get_stored_heads(), heads, request.received_heads, id_limit)
         response.summary = self._catalog.vector.summarize(in_full=request.summary.remainder_hash is None)
         response.session, response.overdue_heads = session, overdue_heads
+        response.witnessed_disk = None if request.session == session else witnessed_disk
         response.needs_signature = not repeats_nonce(link, request)
         response.removed_hubs = self._catalog.settings.list_removed_hub_names()
         return response
@@ -155,6 +162,7 @@ class AntiEntropy:
         await gather_all(
             self._node.follower.follow_hub(link, self._poll_peer),
             repeat_forever(lambda: self._push_to_silent_peer(link)),
+            self._witnesses.track_peer(link),
         )
 
     async def _poll_peer(self, link: HubLink) -> None:

@@ -7,7 +7,8 @@ from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Dot, Kind
 from replayhub.catalog.vectors import covers
 from replayhub.hub.catalog.anti_entropy import AntiEntropy
-from replayhub.hub.catalog.read_barrier import catch_up_with_members, list_unconfirmed_hubs
+from replayhub.hub.catalog.catch_up import CatchUp
+from replayhub.hub.catalog.read_barrier import catch_up_with_members, list_incomplete_hubs
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.node import audit
 from replayhub.node.base import Node, parse_page_token
@@ -35,7 +36,10 @@ PRUNED_IDS_PER_SECOND = 18_000
 
 
 class CatalogRequests:
-    def __init__(self, node: Node, author: RecordWriter, sync: AntiEntropy, check_may_list: Callable[[], None]) -> None:
+    def __init__(
+        self, node: Node, author: RecordWriter, sync: AntiEntropy, catch_up: CatchUp, check_may_list: Callable[[], None]
+    ) -> None:
+        self._catch_up = catch_up
         self._check_may_list = check_may_list
         self._node = node
         self._catalog = node.catalog
@@ -46,7 +50,7 @@ class CatalogRequests:
     async def handle_list(self, _principal: Principal, request: ListSegments) -> SegmentPage:
         self._check_may_list()
         node, page = self._node, self._node.list_segments(request)
-        if node.disk.is_recovering or not node.rollback_check.is_confirmed:
+        if node.disk.is_recovering or not self._catch_up.is_complete:
             page.absent_hubs = [link.name for link in node.links if not link.completed_sync]
         return page
 
@@ -56,7 +60,8 @@ class CatalogRequests:
         return SegmentLookup(entries, list(lookup.prunes))
 
     async def handle_catch_up(self, _principal: Principal, _request: CatchUpCatalog) -> list[str]:
-        return await catch_up_with_members(self._node, lambda name: not list_unconfirmed_hubs(self._node, name))
+        node = self._node
+        return await catch_up_with_members(node, lambda name: not list_incomplete_hubs(node, self._catch_up, name))
 
     async def handle_prune(self, principal: Principal, request: PruneSegments) -> Dot | None:
         round_trip_seconds = min((link.round_trip_seconds for link in self._node.links.list_reachable()), default=0.0)

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from replayhub.catalog.vectors import covers
+from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.hub.catalog.removal_syncs import list_synced_removals
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
@@ -10,10 +11,10 @@ from replayhub.node.links import HubLink
 SYNC_TIMEOUT_SECONDS = 5.0
 
 
-def list_unconfirmed_hubs(node: Node, absent_name: str) -> list[str]:
-    """Return the hubs that may have lost records and replicas in a rollback that only `absent_name` can reveal."""
+def list_incomplete_hubs(node: Node, catch_up: CatchUp, absent_name: str) -> list[str]:
+    """Return the hubs that may have lost records in a rollback, whose other copy only `absent_name` has (Q3)."""
     names = [link.name for link in node.links if link.name != absent_name and link.state and link.state.is_unconfirmed]
-    return names if node.rollback_check.is_confirmed else sorted([node.name, *names])
+    return names if catch_up.is_complete else sorted([node.name, *names])
 
 
 async def catch_up_with_members(node: Node, may_skip: Callable[[str], bool]) -> list[str]:

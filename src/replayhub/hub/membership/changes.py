@@ -21,6 +21,7 @@ from replayhub.catalog.view import Totals
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, NotFoundError
 from replayhub.hub.catalog.anti_entropy import AntiEntropy
+from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.membership.removal_checks import LastCopyCheck, get_replica_capacity
 from replayhub.hub.replicas.store import ReplicaStore
@@ -60,6 +61,7 @@ class Membership:
         replicas: ReplicaStore,
         sync: AntiEntropy,
         surveyor: Surveyor,
+        catch_up: CatchUp,
         get_own_status: Callable[[Principal, GetStatus], Awaitable[HubStatus]],
     ) -> None:
         self._node = node
@@ -69,7 +71,8 @@ class Membership:
         self._author = author
         self._replicas = replicas
         self._sync = sync
-        self._last_copies = LastCopyCheck(node, surveyor)
+        self._catch_up = catch_up
+        self._last_copies = LastCopyCheck(node, surveyor, catch_up)
         self._removal_lock = asyncio.Lock()
         self._seal_lock = asyncio.Lock()  # Serializes this hub's seal with the cancellation of its drain.
         self._drain: HubMember | None = None  # The record of the drain that the next two attributes describe.
@@ -198,16 +201,14 @@ class Membership:
         active_names, stored_heads = self._list_active_names(), self._sync.get_stored_heads()
         holders = [link for link in self._node.links if link.heads and covers(link.heads, stored_heads)]
         ready_names = {link.name for link in holders if link.state and link.state.is_ready}
-        # R11: the check of `remove --dead` asks only members, so a hub that left would leave its rollback undetected.
-        return self._node.rollback_check.is_confirmed and len(ready_names & active_names) >= COPY_COUNT
+        # Q3: the check of `remove --dead` asks only members, so it would miss the rollback of a hub that has left.
+        return self._catch_up.is_complete and len(ready_names & active_names) >= COPY_COUNT
 
     async def advance_departures(self, report_copier: ReportReplicator) -> None:
         """Advance this hub's own drain, and remove the peers that report that they are drained."""
         node = self._node
         if not node.disk.is_recovering and not self._replicas.is_active and not self._seal.is_durable():
             await self._advance_drain()
-        if self._seal.is_sealed:  # It takes no records, so only its peers' reports show it a later removal.
-            node.rollback_check.skip_hubs(self._sync.get_reported_removals())
         for link in list(node.links):
             member = self._settings.get(HubMember, link.name)
             if (
@@ -264,7 +265,7 @@ class Membership:
         synced = {link.name for link in node.links if link.has_ready_sync_after(counts.get(link.name, 0))}
         may_be_cancelled = any(get_kind(stream) == Kind.SETTING for stream in node.catalog.pending_heads)
         has_successors = len(synced & self._list_active_names()) >= COPY_COUNT
-        return self._replicas.is_empty and has_successors and not may_be_cancelled and node.rollback_check.is_confirmed
+        return self._replicas.is_empty and has_successors and not may_be_cancelled and self._catch_up.is_complete
 
     def _list_active_names(self) -> set[str]:
         return {member.name for member in self._settings.list_members() if member.state == "active"}

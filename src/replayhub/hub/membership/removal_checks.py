@@ -7,7 +7,8 @@ from replayhub.catalog.records import Add
 from replayhub.catalog.vectors import covers
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, OverloadedError
-from replayhub.hub.catalog.read_barrier import SYNC_TIMEOUT_SECONDS, catch_up_with_members, list_unconfirmed_hubs
+from replayhub.hub.catalog.catch_up import CatchUp
+from replayhub.hub.catalog.read_barrier import SYNC_TIMEOUT_SECONDS, catch_up_with_members, list_incomplete_hubs
 from replayhub.hub.replication.replica_query import Surveyor
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
@@ -40,11 +41,12 @@ class _Scan:
 
 
 class LastCopyCheck:
-    def __init__(self, node: Node, surveyor: Surveyor) -> None:
+    def __init__(self, node: Node, surveyor: Surveyor, catch_up: CatchUp) -> None:
         self._node = node
         self._catalog = node.catalog
         self._links = node.links
         self._surveyor = surveyor
+        self._catch_up = catch_up
         self._scans: dict[str, _Scan] = {}
 
     async def check_dead_hub(self, dead_name: str, *, assume_no_rollback: bool) -> None:
@@ -66,7 +68,7 @@ class LastCopyCheck:
         if scan.last_copy_count:
             count = format_count(scan.last_copy_count, "segment")
             raise ConflictError(f"{dead_name} may hold the last copy of {count}. {ABANDON_REMEDY}")
-        names = list_unconfirmed_hubs(self._node, dead_name)
+        names = list_incomplete_hubs(self._node, self._catch_up, dead_name)
         if names and not assume_no_rollback:
             raise ConflictError(
                 f"No known last copy is at stake: every listed segment has a copy without {dead_name}. "
@@ -78,14 +80,14 @@ class LastCopyCheck:
         await self._check_survivors_answered(names, dead_name)
 
     async def _check_survivors_answered(self, hub_names: list[str], dead_name: str) -> None:
-        """Raise ConflictError unless the rollback check of each of `hub_names` lacks only the answer of `dead_name`."""
+        """Raise ConflictError unless each of `hub_names` has caught up with all hubs but `dead_name`."""
         links = [link for link in self._links if link.name in hub_names]
         statuses = await call_each(links, GetStatus(), SYNC_TIMEOUT_SECONDS)
         unanswered = {name: item.unanswered_hubs for name, item in statuses.items() if isinstance(item, HubStatus)}
-        unanswered[self._node.name] = self._node.rollback_check.list_unanswered_hubs()
+        unanswered[self._node.name] = self._catch_up.list_awaited_hubs()
         if names := [name for name in hub_names if name not in unanswered or set(unanswered[name]) - {dead_name}]:
             raise ConflictError(
-                f"The rollback check of {', '.join(names)} also lacks answers of hubs other than {dead_name}. "
+                f"The catch-up of {', '.join(names)} also lacks answers of hubs other than {dead_name}. "
                 "Nothing was changed. Run the command again when they are connected."
             )
 

@@ -4,10 +4,11 @@ A request and its response have the same contents, so a link that only one side 
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
-from replayhub.catalog.settings import Credential, HubMember
+from replayhub.catalog.settings import Credential
 from replayhub.concurrency import Signal, gather_all, get_time, repeat_forever
 from replayhub.errors import ReplayHubError
 from replayhub.hub.recovery.disk_states import DiskStates
@@ -25,7 +26,7 @@ from replayhub.transport.messages.recovery import (
 from replayhub.transport.service import Principal
 
 EXCHANGE_INTERVAL_SECONDS = 1.0
-IDLE_INTERVAL_SECONDS = 10.0
+COPY_PEER_COUNT = 2
 EXCHANGE_TIMEOUT_SECONDS = 5.0
 BATCHING_DELAY_SECONDS = 0.1
 HOP_SECONDS = 1.0  # Deducted from an inquiry's lifetime, so that hubs cannot keep it alive between them.
@@ -46,13 +47,10 @@ class DiskGossip:
         self._inquiries: dict[tuple[str, int], _Inquiry] = {}  # By node name and nonce.
         self._change_count = 0  # Of inquiries and their answers.
         self._changed = Signal()
-        self._initial_generation = node.disk.generation
-        node.rollback_check.hub_checks.append(self._restore_copies)
 
     async def run(self) -> None:
         await gather_all(
             self._node.links.run_for_each(self._follow_peer),
-            self._node.rollback_check.relay_inquiries(lambda request: self._collect_answers(self._node.name, request)),
             repeat_forever(self.states.copies.write_changes, EXCHANGE_INTERVAL_SECONDS),
         )
 
@@ -72,14 +70,14 @@ class DiskGossip:
         node = self._node
         credential = node.catalog.settings.get(Credential, node.name)
         is_added = credential is not None and credential.authorization is not None
-        is_first_disk = node.rollback_check.is_complete and not node.disk.has_replaced_disk()
+        is_first_disk = any(link.last_success_time for link in node.links) and not node.disk.has_replaced_disk()
         return is_added and is_first_disk and node.disk.recovery_count == 0
 
     async def handle_exchange(self, principal: Principal, request: ExchangeDiskEvidence) -> DiskEvidence:
         await self._check_peer(principal)
         link = self._node.links.get_link(principal.name)
         self._merge_evidence(request.evidence)
-        evidence = self._create_evidence(link, self._read_states() if request.needs_states or not link.is_up else {})
+        evidence = self._create_evidence(self._read_states() if request.needs_states or not link.is_up else {})
         if request.needs_states:
             names = self._node.catalog.settings.get_all(Credential)
             evidence.copies = {name: self.states.copies.list_states(name) for name in names}
@@ -93,10 +91,14 @@ class DiskGossip:
         )
         return dict(answers)
 
-    async def _restore_copies(self, link: HubLink) -> None:
+    async def restore_states(self) -> None:
         """A recovering hub may have lost states. It reads those of its peers before it counts as a witness again."""
-        if self._node.disk.is_recovering:
-            await self._exchange_evidence(link, {}, needs_states=True)
+
+        async def read_peer(link: HubLink) -> None:
+            with contextlib.suppress(ReplayHubError):
+                await self._exchange_evidence(link, {}, needs_states=True)
+
+        await gather_all(*map(read_peer, self._node.links))
 
     async def _follow_peer(self, link: HubLink) -> None:
         while True:
@@ -108,42 +110,40 @@ class DiskGossip:
 
     async def _follow_session(self, link: HubLink) -> None:
         """Send changes until the peer restarts. Poll it only if it cannot send its own."""
-        session, is_peer_dialling, next_poll_time = link.session, False, 0.0
+        session = link.session
         sent_states: dict[str, DiskState] = {}
-        restored_generation = self._initial_generation
         while link.session == session:
-            if restored_generation != (generation := self._node.disk.generation):
-                await self._exchange_evidence(link, {}, needs_states=True)  # A recovery began after `_restore_copies`.
-                restored_generation = generation
-            change_count, states = self._change_count, self._read_states()
+            change_count, states = self._change_count, self._read_states() if self._is_copy_peer(link) else {}
             changed_states = {name: state for name, state in states.items() if sent_states.get(name) != state}
-            if changed_states or self._inquiries or not is_peer_dialling or get_time() >= next_poll_time:
-                is_peer_dialling = await self._exchange_evidence(link, changed_states)
-                sent_states, next_poll_time = states, get_time() + IDLE_INTERVAL_SECONDS
+            if changed_states or self._inquiries or (link.state and self._node.name in link.state.unreachable_hubs):
+                await self._exchange_evidence(link, changed_states)
+                sent_states = states
             await asyncio.sleep(BATCHING_DELAY_SECONDS)
             if change_count == self._change_count:
                 await self._changed.wait(EXCHANGE_INTERVAL_SECONDS)
 
+    def _is_copy_peer(self, link: HubLink) -> bool:
+        """A site asks all hubs but one, so one copy of its state suffices. The next hubs by name get one."""
+        links = sorted(self._node.links.list_reachable(), key=lambda item: (item.name < self._node.name, item.name))
+        return link in links[:COPY_PEER_COUNT]
+
     async def _exchange_evidence(
         self, link: HubLink, states: dict[str, DiskState], *, needs_states: bool = False
-    ) -> bool:
-        """Return whether the peer can dial this hub."""
-        request = ExchangeDiskEvidence(self._create_evidence(link, states), needs_states)
-        evidence = await link.channel.call(request, EXCHANGE_TIMEOUT_SECONDS)
-        self._merge_evidence(evidence)
-        return evidence.can_dial
+    ) -> None:
+        request = ExchangeDiskEvidence(self._create_evidence(states), needs_states)
+        self._merge_evidence(await link.channel.call(request, EXCHANGE_TIMEOUT_SECONDS))
 
     def _read_states(self) -> dict[str, DiskState]:
         names = self._node.catalog.settings.get_all(Credential)
         return {name: state for name in names if (state := self.states.get_state(name))}
 
-    def _create_evidence(self, link: HubLink, states: dict[str, DiskState]) -> DiskEvidence:
+    def _create_evidence(self, states: dict[str, DiskState]) -> DiskEvidence:
         time = get_time() + HOP_SECONDS
         self._inquiries = {key: item for key, item in self._inquiries.items() if item.deadline > time}
         inquiries = [
             DiskInquiry(*key, item.deadline - time, dict(item.answers)) for key, item in self._inquiries.items()
         ]
-        return DiskEvidence(states, inquiries, link.is_up)
+        return DiskEvidence(states, inquiries)
 
     def _merge_evidence(self, evidence: DiskEvidence) -> None:
         for name, states in evidence.copies.items():
@@ -165,9 +165,8 @@ class DiskGossip:
         inquiry = self._inquiries.setdefault(key, _Inquiry())
         inquiry.deadline = max(inquiry.deadline, get_time() + received.lifetime_seconds)
         answers = received.answers | inquiry.answers
-        # A site may skip one hub, so one that has lost its states must not count. A hub waits for all others anyway.
-        is_witness = not node.disk.is_recovering or node.catalog.settings.get(HubMember, received.node)
-        if node.name not in {received.node, *answers} and (is_witness or self._is_joining()):
+        # A site may skip one hub, so one that has lost its states must not count.
+        if node.name not in {received.node, *answers} and (not node.disk.is_recovering or self._is_joining()):
             answers[node.name] = self.states.get_witnessed(received.node)
         if is_new or len(answers) > len(inquiry.answers):
             inquiry.answers.update(answers)

@@ -58,7 +58,7 @@ class Readiness:
 
     def is_joining(self) -> bool:
         """Return whether this hub recovers only because it was added, and so has lost no record that it stored."""
-        disk, check = self._node.disk, self._node.rollback_check
+        disk = self._node.disk
         if not disk.is_recovering or disk.recovery_count or disk.has_replaced_disk() or self.salvage.is_pending:
             return False
         credential = self._node.catalog.settings.get(Credential, self._node.name)
@@ -66,9 +66,8 @@ class Readiness:
             return False
         # A wiped hub learns of its earlier disk only from a peer that still has its catalog. A salvaging peer is not
         # awaited, because a full disk keeps it from answering.
-        states, unanswered_names = [link.state for link in self._links], check.list_unanswered_hubs()
-        return any(state and not state.is_recovering for state in states) and all(
-            state and (state.is_salvaging or state.name not in unanswered_names) for state in states
+        return any(link.state and not link.state.is_recovering for link in self._links) and all(
+            link.state and (link.state.is_salvaging or link.last_success_time) for link in self._links
         )
 
     def list_awaited_hubs(self) -> list[str]:
@@ -80,7 +79,6 @@ class Readiness:
             lambda: all(link.completed_sync or link.error for link in links), STARTUP_TIMEOUT_SECONDS
         )
         await links.changed.wait_until(lambda: any(link.completed_sync for link in links))
-        await links.changed.wait_until(lambda: self._node.rollback_check.is_complete)
         self.has_started = True
         links.changed.notify()
         await links.changed.wait_until(
@@ -105,7 +103,6 @@ class Readiness:
         # R12: each record that this disk ever acknowledged is also on some other member, perhaps as pending there.
         # Every member has now sent all that it stores, and no damaged catalog holds more.
         await self._restore_reports()
-        await self._node.rollback_check.wait_for_reachable_hubs()  # A later answer would begin another recovery.
         await disk.finish_recovery(generation)
 
     async def _catch_up_with_members(self) -> bool:

@@ -12,6 +12,7 @@ from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add, Kind, get_kind
 from replayhub.catalog.settings import SiteRegistration, StorageCap
 from replayhub.catalog.view import Totals
+from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.quorum.forwarding import relay_request
 from replayhub.hub.retention import capacity
@@ -40,6 +41,7 @@ class Retention:
         node: Node,
         author: RecordWriter,
         reports: SiteReports,
+        catch_up: CatchUp,
         storage_cap: int | None,
         *,
         allow_shrink: bool,
@@ -50,8 +52,8 @@ class Retention:
         self._reports = reports
         self._index = UsageIndex(node.catalog)
         cap = StorageCap(name=node.name, cap_bytes=storage_cap, allow_shrink=allow_shrink)
-        self.caps = CapPublisher(node, author, self._index, cap)
-        self.quorum = PrunePaxos(node)
+        self.caps = CapPublisher(node, author, self._index, cap, catch_up)
+        self.quorum = PrunePaxos(node, catch_up)
         self._counters = RetentionStatus()
         self._own_vector_hash: str | None = None  # After this hub's latest prune, while an excess remains.
 

@@ -8,6 +8,7 @@ from replayhub.catalog.settings import CapConsent, HubMember, RetentionLimit, Se
 from replayhub.catalog.vectors import covers
 from replayhub.concurrency import get_time
 from replayhub.errors import ConflictError, UnavailableError
+from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.quorum.forwarding import (
     CONFIRMATION_TIMEOUT_SECONDS,
@@ -72,13 +73,14 @@ def _create_limit_record(node: Node, caps: dict[str, int | None]) -> RetentionLi
 
 
 class CapPublisher:
-    def __init__(self, node: Node, author: RecordWriter, index: UsageIndex, cap: StorageCap) -> None:
+    def __init__(self, node: Node, author: RecordWriter, index: UsageIndex, cap: StorageCap, catch_up: CatchUp) -> None:
         self._node = node
         self._catalog = node.catalog
         self._settings = node.catalog.settings
         self._author = author
         self._index = index
         self._cap = cap
+        self._catch_up = catch_up
         self._intact_generation = None if node.disk.is_recovering else node.disk.generation
         self._met_names = node.database.get_value(_MET_HUBS_KEY, set[str]) or set()
         self._next_relay_time = 0.0
@@ -142,7 +144,7 @@ class CapPublisher:
             ConfirmCurrentCaps(capacity.get_current_caps(self._settings)),
         )
         required_count = self._count_required_confirmations()
-        if self._awaits_rollback_witness() or not await self._fits_limit(caps):
+        if self._awaits_known_peer() or not await self._fits_limit(caps):
             return False
         relay_names = []
         if len(links) < required_count:
@@ -175,9 +177,9 @@ class CapPublisher:
         peer_count = len(list(self._node.links))
         return peer_count if needs_all else max(1, peer_count - 1)
 
-    def _awaits_rollback_witness(self) -> bool:
-        """R11: a peer that this hub has ever met may be the only one with adds that a rollback took from this hub."""
-        return not self._met_names.isdisjoint(self._node.rollback_check.list_unanswered_hubs())
+    def _awaits_known_peer(self) -> bool:
+        """Q3: a peer that this hub has ever met may be the only one with adds that a rollback took from this hub."""
+        return not self._met_names.isdisjoint(self._catch_up.list_awaited_hubs())
 
     async def _fits_limit(self, caps: capacity.Caps) -> bool:
         async with self._index.hold_current() as totals:
@@ -185,8 +187,8 @@ class CapPublisher:
 
     async def handle_confirm_caps(self, _principal: Principal, request: ConfirmCurrentCaps) -> CapsConfirmation:
         self._node.check_ready()
-        if self._awaits_rollback_witness():
-            raise UnavailableError(f"Hub {self._node.name} cannot confirm caps before its rollback check has ended.")
+        if self._awaits_known_peer():
+            raise UnavailableError(f"Hub {self._node.name} cannot confirm caps before it has caught up with its peers.")
         if not self.is_published() or request.caps != capacity.get_current_caps(self._settings):
             raise ConflictError(f"Hub {self._node.name} knows other storage caps than the request's.")
         confirmation = CapsConfirmation(self._catalog.vector.heads | self._catalog.pending_heads)

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from replayhub.catalog.database import Transaction
 from replayhub.concurrency import Signal, get_time
 from replayhub.errors import UnavailableError
+from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.hub.quorum.forwarding import RELAY_PROBE_INTERVAL_SECONDS, Answer, collect_answers, relay_request
 from replayhub.hub.retention.capacity import get_current_caps
 from replayhub.node.base import Node
@@ -22,8 +23,9 @@ _PROBE_BALLOT = (0, 0)  # It supersedes no ballot.
 
 
 class PrunePaxos:
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, catch_up: CatchUp) -> None:
         self._node = node
+        self._catch_up = catch_up
         self._highest_round = 0
         self._indirect_names: set[str] = set()  # The voters that answered the latest probe through other hubs.
         self._next_relay_time = 0.0
@@ -62,7 +64,7 @@ class PrunePaxos:
         voters has two other hubs, so one of them has answered.
         """
         caps = get_current_caps(self._node.catalog.settings)
-        return sum(caps[name] != 0 for name in self._node.rollback_check.list_unanswered_hubs()) <= 1
+        return sum(caps[name] != 0 for name in self._catch_up.list_awaited_hubs()) <= 1
 
     def _count_required_peers(self) -> int:
         return max(1, sum(cap != 0 for cap in get_current_caps(self._node.catalog.settings).values()) // 2)
@@ -74,7 +76,7 @@ class PrunePaxos:
     async def store_vote(self, ballot: Ballot, victim_ids: list[str] | None = None) -> CapPruneVote:
         """Promise `ballot` and accept any `victim_ids`, unless a higher ballot is promised. Return the durable vote."""
         if ballot != _PROBE_BALLOT and not self._may_vote():
-            raise UnavailableError(f"{self._node.name} cannot vote before its rollback check has more answers.")
+            raise UnavailableError(f"{self._node.name} cannot vote before it has caught up with more hubs.")
 
         def update_vote(transaction: Transaction) -> CapPruneVote:
             vote = transaction.get_value(_VOTE_KEY, CapPruneVote) or CapPruneVote()

@@ -49,7 +49,6 @@ class DiskInquiry(msgspec.Struct):
 class DiskEvidence(msgspec.Struct):
     states: dict[Name, DiskState]  # As the named nodes stored them at the sender.
     inquiries: list[DiskInquiry]
-    can_dial: bool  # The sender's own link to the receiver is up.
     # The sender's copies of the states that its peers store. Sent only for `needs_states`.
     copies: dict[Name, Annotated[list[DiskState], msgspec.Meta(max_length=MAX_STATE_COPY_COUNT)]] = {}
 

@@ -198,7 +198,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     storage_faults: list[str] = []  # Sentences on what keeps the hub from checking or repairing replicas.
     unreported_seconds: dict[str, float] = {}  # For how long each joined site has had no valid report. Operators only.
     may_list: bool = True  # It lists, saves and serves, which it may do before its recovery has ended (Q3).
-    unanswered_hubs: list[str] = []  # It finishes no drain until these have answered its rollback check (R11).
+    unanswered_hubs: list[str] = []  # It finishes no drain until it has caught up with these since its start (Q3).
     recovery_fault: str | None = None  # Why its recovery cannot end, although every member has answered.
 
     def estimate_seconds_until_full(self) -> float | None:

@@ -9,6 +9,7 @@ from replayhub.catalog.vectors import Heads, VectorSummary
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, Request, Timestamp, WaitSeconds
 
 MAX_SYNC_ID_COUNT = 16_384
+MAX_INQUIRY_COUNT = 256
 
 # Whether the process has completed a read. If it has not: whether it knows that its disk has lost data.
 VoterState = Literal["started", "starting", "recovering"]
@@ -23,6 +24,15 @@ class DiskVersion(msgspec.Struct, frozen=True, array_like=True):
     mac: Annotated[bytes, msgspec.Meta(max_length=32)]  # Only the node itself can compute or verify it.
 
 
+class VectorInquiry(msgspec.Struct, frozen=True, array_like=True):
+    """Q3: a starting hub asks the hubs that it cannot dial for their vectors, pending records included."""
+
+    hub_name: str
+    incarnation: Count
+    hop_count: Count = 0
+    answers: dict[str, Heads] = {}
+
+
 class HubState(msgspec.Struct, frozen=True):
     name: str
     disk: DiskVersion
@@ -35,12 +45,13 @@ class HubState(msgspec.Struct, frozen=True):
     unavailable_count: Count = 0  # The length of its `ListUnavailableSegments`.
     lost_count: Count = 0  # The lost ones among those.
     peer_unavailable_counts: dict[str, tuple[Count, Count]] = {}  # Both counts of each reachable peer, unless 0.
-    is_unconfirmed: bool = True  # R11: a hub that could reveal a rollback of its disk has not answered yet.
+    is_unconfirmed: bool = True  # Q3: it has yet to catch up with some member since its start.
     is_salvaging: bool = False  # R12: its damaged catalog may hold records that it has yet to offer.
     unreachable_hubs: list[str] = []
     is_joining: bool = False  # It was added, and is in the first recovery of its first disk.
     relay_version: Count = 0  # Changes with the relays that it lists, and is 0 without any.
     report_state: VoterState = "starting"  # Q1, for the reports of sites.
+    inquiries: Annotated[list[VectorInquiry], msgspec.Meta(max_length=MAX_INQUIRY_COUNT)] = []
 
     @property
     def may_have_lost_records(self) -> bool:
@@ -64,6 +75,7 @@ class SyncResponse(msgspec.Struct, omit_defaults=True):
     session: int = 0
     needs_signature: bool = False  # This hub has not dialled the requester's process. Sent to hubs only.
     removed_hubs: list[str] = []  # Sent to hubs only.
+    witnessed_disk: DiskVersion | None = None  # Of the requesting hub. Sent until it has `session`.
 
 
 class Sync(Request[SyncResponse], omit_defaults=True):
