@@ -65,7 +65,7 @@ def compare_caches(name, directory):
     async def fill_cache(cache_type):
         volume.delete_files([segment.id])  # ext4 flushes a file that replaces another. The eviction is a real cost.
         cache = cache_type(SegmentFiles(volume, run_in_thread, StoredFileVerifier), lambda: 10**9, lambda _id: None)
-        async with cache.create_incoming(segment.id, len(stored), len(data)) as incoming:
+        async with cache.create_incoming(segment.id, len(stored)) as incoming:
             await incoming.receive(iterate_chunks(stored, 512 * 1024))
             await cache.insert(incoming)
 

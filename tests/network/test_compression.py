@@ -43,8 +43,8 @@ def test_hubs_store_and_send_one_compressed_file(start_network):
     network.wait_until_settled([segment_id])
     [stored] = {hub.get_segment_path(segment_id).read_bytes() for hub in network.list_holders(segment_id)}
     assert stored.startswith(MAGIC) and len(stored) < len(data) / 5
-    for site in network.sites:
-        assert site.get_segment_path(segment_id, "cache").read_bytes() == data
+    for site, cached in zip(network.sites, (data, stored), strict=True):  # The publisher's file is from its outbox.
+        assert site.get_segment_path(segment_id, "cache").read_bytes() == cached
         wire_bytes = sum(
             link.forwarded_bytes for (client, _), link in network.proxy.links.items() if client == site.name
         )

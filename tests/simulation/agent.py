@@ -8,6 +8,7 @@ from replayhub.errors import AgentFencedError, NotFoundError, SegmentPrunedError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import Commit, CreateCheckpoint, GetDiskGeneration
 from replayhub.transport.messages.base import Upload
+from tests.harness.stored_files import decode_stored_file
 from tests.simulation.network import SimulatedChannel
 from tests.simulation.payloads import draw_arrays
 
@@ -110,7 +111,7 @@ class SimulatedAgent:
     async def _read_segment(self, delivery):
         inode = self.site.disk.cache.names.get(delivery.path)
         if inode and inode.changed_ns == delivery.changed_ns:
-            return inode.data
+            return decode_stored_file(bytes(inode.data))
         async with self._channel.get_segment(delivery.segment.id) as download:
             return b"".join([chunk async for chunk in download.chunks])
 

@@ -9,13 +9,14 @@ import numpy as np
 import pytest
 
 from replayhub.concurrency import get_time
-from replayhub.errors import AuthenticationError, BusyError
+from replayhub.errors import AuthenticationError, BusyError, SegmentPrunedError
 from replayhub.segment.encoding import encode_segment
-from replayhub.site.relay.discovery import MAX_SEGMENT_AGE_SECONDS
+from replayhub.segment.stored_file import decode_preamble
 from replayhub.transport.messages.access import SetSiteAccess
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.sync import Ping
 from tests.harness.scripted_world import run_script
+from tests.harness.stored_files import join_chunks
 from tests.simulation.relays import RELAY_FAULTS
 from tests.simulation.transfers import Link
 from tests.simulation.world import run_simulation
@@ -190,25 +191,22 @@ def test_relay_refuses_a_suspended_site(is_cut_off, max_seconds):
     run_with_relays(script)
 
 
-def test_relay_releases_a_compressed_file_after_a_prune_or_with_age():
+def test_relay_serves_a_compressed_file_from_its_cache_until_a_prune():
     async def script(world):
-        retained = world.sites[-1].node.relay.files.retained
+        relay = world.sites[-1].node
+        channel = world.sites[0].node.relay_discovery.links[relay.name].channel
         segment_ids, _ = await distribute_segments(world, 2, is_compressible=True)
         await world.prune_segments(world.hubs[0], segment_ids[:1])
         await asyncio.sleep(2)
-        assert [segment_id in retained for segment_id in segment_ids] == [False, True]
-        await asyncio.sleep(MAX_SEGMENT_AGE_SECONDS + 60)
-        assert retained.used_bytes == 0
+
+        async with channel.get_segment(segment_ids[1], 0, BLOCK_BYTES) as download:
+            preamble = decode_preamble(await join_chunks(download.chunks))
+            assert (download.size, download.etag.strip('"')) == (relay.cache.used_bytes, preamble.checksum)
+        with pytest.raises(SegmentPrunedError):
+            async with channel.get_segment(segment_ids[0], 0, BLOCK_BYTES):
+                pass
 
     run_with_relays(script, site_count=2, relay_count=1)
-
-
-def test_retained_files_take_a_tenth_of_the_cache_size():
-    async def script(world):
-        await distribute_segments(world, 6, is_compressible=True)
-        assert SEGMENT_BYTES < world.sites[-1].node.relay.files.retained.used_bytes <= 2 * SEGMENT_BYTES
-
-    run_with_relays(script, site_count=2, relay_count=1, site_1={"cache_bytes": 20 * SEGMENT_BYTES})
 
 
 def test_relay_fetches_segments_that_its_own_site_does_not_prefetch():

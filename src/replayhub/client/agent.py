@@ -20,6 +20,7 @@ from replayhub.client.arguments import (
 from replayhub.client.connection import DEFAULT_TIMEOUT_SECONDS, NodeConnection, validate_timeout
 from replayhub.client.listing import PrunedSegments, iterate_segments, list_pruned
 from replayhub.client.pull import PullIterator, PullOptions
+from replayhub.client.read_ahead import ReadAhead
 from replayhub.client.reader import Reader
 from replayhub.client.receipts import Receipt, UnconfirmedSegments, publish_segment
 from replayhub.client.session import ClientSession
@@ -82,6 +83,7 @@ class Agent:
         self._session = ClientSession(self.name, self._start, secrets.token_hex)
         self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)
         self._unconfirmed = UnconfirmedSegments(self._connection)
+        self._read_ahead = ReadAhead()
         if start is not None and has_cursor(self._connection, name):
             logger.warning("Agent %s resumes from its existing cursor. Call rewind() to apply start=%r.", name, start)
         self._channel.open_session()
@@ -98,6 +100,7 @@ class Agent:
 
     def close(self) -> None:
         """Close the agent. This does not wait for "saved": the site goes on uploading what was published."""
+        self._read_ahead.release_memory()
         if not self._channel.is_closed:
             self._channel.commit_if_automatic()
             self._channel.is_closed = True
@@ -151,7 +154,7 @@ class Agent:
             math.inf if max_seconds is None else validate_timeout(max_seconds, "max_seconds"),
             validate_timeout(wait_seconds, "wait_seconds"),
         )
-        return PullIterator(self._channel, options)
+        return PullIterator(self._channel, options, self._read_ahead)
 
     def get_backlog(
         self, *, tasks: str | Iterable[str] | None = None, sites: str | Iterable[str] | None = None

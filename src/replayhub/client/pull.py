@@ -9,7 +9,8 @@ from typing import Self
 from msgspec import structs
 
 from replayhub.client.connection import MAX_RETRY_SECONDS, Deadline, clamp_socket_timeout
-from replayhub.client.segments import MIN_READ_TIMEOUT_SECONDS, Segment, has_lease, load_cached_file, read_segment
+from replayhub.client.read_ahead import ReadAhead
+from replayhub.client.segments import MIN_READ_TIMEOUT_SECONDS, Segment, has_lease, read_segment
 from replayhub.client.session_channel import SessionChannel
 from replayhub.client.timings import StageTimer, Timings
 from replayhub.errors import NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
@@ -37,13 +38,14 @@ class PullOptions:
 class PullIterator(Iterator[Segment]):
     """Yields unlearned segments. Once it is exhausted, `pending_count` is the number that were not obtainable."""
 
-    def __init__(self, channel: SessionChannel, options: PullOptions) -> None:
+    def __init__(self, channel: SessionChannel, options: PullOptions, read_ahead: ReadAhead) -> None:
         self.pending_count = 0
         self._lost_count = 0
         self._yielded_count = 0
         self._channel = channel
         self._session = channel.session
         self._options = options
+        self._read_ahead = read_ahead
         self._end, self._wait = Deadline(options.max_seconds), Deadline(options.wait_seconds)
         self._first_yield_time = 0.0
         self._timer = StageTimer(STAGES)
@@ -128,6 +130,7 @@ class PullIterator(Iterator[Segment]):
             if not is_stalled:
                 deadline.restart_timer()
         self._timer.start_stage("site")
+        self._read_ahead.release_memory()
         self._channel.commit_if_automatic()
 
     def _get_poll_seconds(self, deadline: Deadline) -> float:
@@ -188,16 +191,16 @@ class PullIterator(Iterator[Segment]):
         ]
 
     def _open_deliveries(self) -> Iterator[Segment]:
-        """Yield the readable deliveries. Each is opened only in its turn, so one pruned meanwhile is dropped."""
-        unyielded = self._session.unyielded
-        for delivery in self._list_deliveries():
+        """Yield the readable deliveries. Each is confirmed only in its turn, so one pruned meanwhile is dropped."""
+        unyielded, deliveries = self._session.unyielded, self._list_deliveries()
+        for index, delivery in enumerate(deliveries):
             if self._has_ended:
                 return
             if delivery.segment.id not in unyielded or delivery.segment.id in self._session.published_ids:
                 continue
             self._timer.start_stage("read")
             try:
-                data = self._read_delivery(delivery)
+                data = self._read_delivery(deliveries, index)
             except SegmentPrunedError:
                 del unyielded[delivery.segment.id]  # A commit may cover it: no agent can ever be handed it again.
             except UnreachableError:
@@ -207,11 +210,13 @@ class PullIterator(Iterator[Segment]):
             else:
                 yield Segment(delivery.segment, data, redelivered=delivery.redelivered, is_pulled=True)
 
-    def _read_delivery(self, delivery: Delivery) -> memoryview:
+    def _read_delivery(self, deliveries: list[Delivery], index: int) -> memoryview:
         """P5: the site deletes a pruned segment's file in the background, so a lease or a response must confirm it."""
-        channel = self._channel.connection.channel
-        if has_lease(channel, delivery) and (data := load_cached_file(delivery)):
+        channel, delivery = self._channel.connection.channel, deliveries[index]
+        data = self._read_ahead.load_segment(deliveries, index) if channel.kit.memory_map else None
+        if data and has_lease(channel, delivery):
             return data
         timeout_seconds = clamp_socket_timeout(self._options.timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
         request = LocateSegment(delivery.segment.id, self._session.agent_name, self._session.id)
-        return read_segment(channel, channel.call(request, timeout_seconds), timeout_seconds)
+        located = channel.call(request, timeout_seconds)
+        return data or read_segment(channel, located, timeout_seconds)

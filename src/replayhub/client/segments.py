@@ -8,10 +8,11 @@ from typing import Any, Literal
 from xxhash import xxh3_128_hexdigest
 
 from replayhub.client.connection import Deadline
-from replayhub.client.resident_memory import load_resident
+from replayhub.client.resident_memory import Allocator, allocate_buffer, load_resident
 from replayhub.errors import InvalidSegmentError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import decode_arrays
-from replayhub.segment.verifier import SegmentVerifier
+from replayhub.segment.stored_file import StoredFileVerifier
+from replayhub.store.decompression import decompress_into
 from replayhub.store.leases import is_lease_held
 from replayhub.transport.blocking import BlockingChannel
 from replayhub.transport.messages.agent import Delivery
@@ -75,20 +76,21 @@ def has_lease(channel: BlockingChannel, delivery: Delivery) -> bool:
     return is_lease_held(delivery.path.rsplit("/", 2)[0], delivery.lease_number)
 
 
-def load_cached_file(delivery: Delivery) -> memoryview | None:
-    """Return the bytes of the site's file, if that is intact.
+def load_cached_file(delivery: Delivery, allocate: Allocator = allocate_buffer) -> memoryview | None:
+    """Return the segment in the site's file, if that is intact.
 
     R7: the site's hash does not cover a page that was evicted and read from the disk again, and no process can tell
-    whether another one has caused that. So the bytes are first made resident, and then hashed. Only damage can have
-    changed them since the site checked the ID, so its XXH3 hash from that pass suffices.
+    whether another one has caused that. So the file is first made resident, and then hashed. Only damage can have
+    changed it since the site checked that it is, or decodes to, the ID. So its XXH3 hash from that pass suffices.
     """
     # The file is absent on another host, and after its eviction or prune.
-    with contextlib.suppress(OSError), io.FileIO(delivery.path) as file:
-        status = os.fstat(file.fileno())
-        if (status.st_size, status.st_ctime_ns) == (delivery.segment.size, delivery.changed_ns):
-            data = load_resident(file, status.st_size)
+    with contextlib.suppress(OSError, InvalidSegmentError), io.FileIO(delivery.path) as file:
+        status, entry = os.fstat(file.fileno()), delivery.segment
+        if status.st_ctime_ns == delivery.changed_ns and status.st_size <= entry.size:
+            is_raw = status.st_size == entry.size
+            data = load_resident(file, status.st_size, allocate if is_raw else allocate_buffer)
             if xxh3_128_hexdigest(data) == delivery.xxh3:
-                return data
+                return data if is_raw else decompress_into(entry.id, data, allocate(entry.size), is_verified=True)
     return None
 
 
@@ -124,15 +126,16 @@ def download_segment(
 ) -> memoryview:
     data = bytearray()
     try:
-        with channel.get_segment(segment_id, timeout_seconds) as (size, chunks):
-            verifier = SegmentVerifier(segment_id, size)
+        with channel.get_segment(segment_id, timeout_seconds, as_stored=True) as (size, chunks):
+            verifier = StoredFileVerifier(segment_id, size)
             for chunk in chunks:
                 verifier.update(chunk)
                 data += chunk
                 if progress:
                     progress.record_bytes("client", len(data))
-        verifier.finish()  # R7
+        if (segment_size := verifier.finish().size) == size:  # R7
+            return memoryview(data)
+        return decompress_into(segment_id, memoryview(data), allocate_buffer(segment_size), is_verified=False)
     except InvalidSegmentError as error:
         channel.call(ReportCorruption(segment_id))
         raise UnavailableError(f"The site sent damaged bytes for segment {segment_id}: {error}") from error
-    return memoryview(data)

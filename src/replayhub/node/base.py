@@ -30,6 +30,7 @@ from replayhub.node.prune_cleanup import PruneCleanup
 from replayhub.node.range_downloader import RangeDownloader
 from replayhub.node.range_uploader import RangeUploader
 from replayhub.node.rollback_check import RollbackCheck
+from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.cache import FREE_SPACE_CHECK_INTERVAL_SECONDS, SegmentCache
 from replayhub.store.chunks import create_chunk_reader, create_range_locator
@@ -58,7 +59,7 @@ def parse_page_token(page_token: str) -> tuple[int, int]:
 
 class Node(abc.ABC):
     routes: Mapping[type[Request[Any]], Route]
-    verifier_type: type[SegmentVerifier]  # Decides whether this node's files may be compressed.
+    verifier_type: type[SegmentVerifier]  # Decides whether this node's durable files may be compressed.
     cache_type: type[SegmentCache]
 
     def __init__(self, environment: Environment, name: str, initial_settings: Iterable[Setting]) -> None:
@@ -76,7 +77,7 @@ class Node(abc.ABC):
         self.follower = CatalogFollower(self.catalog, self.drain_seal, self.get_hub_state, environment.get_wall_time)
         self.auditor = CatalogAuditor(self.catalog, self.links, environment.random)
         self.durable_files = SegmentFiles(environment.durable_volume, environment.run_blocking, self.verifier_type)
-        cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking, self.verifier_type)
+        cache_files = SegmentFiles(environment.cache_volume, environment.run_blocking, StoredFileVerifier)
         self.cache = self.cache_type(cache_files, self.get_cache_capacity, self.catalog.check_not_pruned)
         self.cache.shares_disk = environment.cache_volume.device_id == environment.durable_volume.device_id
         # Each holds a zstd window of up to 128 MiB for as long as its client reads.

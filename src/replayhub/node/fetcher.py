@@ -94,8 +94,7 @@ class SegmentFetcher:
 
     @contextlib.asynccontextmanager
     async def _create_cached_file(self, segment_id: str, size: int) -> AsyncIterator[IncomingSegment]:
-        add = self._catalog.get_add(segment_id)
-        async with self._cache.create_incoming(segment_id, size, add.size if add else size) as incoming:
+        async with self._cache.create_incoming(segment_id, size) as incoming:
             await self._cache.reclaim_space(0)  # Concurrent downloads may have counted on the same space.
             yield incoming
 

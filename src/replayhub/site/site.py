@@ -314,10 +314,9 @@ class Site(Node):
     async def open_segment(
         self, principal: Principal, segment_id: str, request: ReadRequest = DECODED_READ
     ) -> AsyncIterator[SegmentSource]:
-        """A site stores segments decoded, so `request` changes nothing."""
         await self.rollback_check.wait_for_first_attempt()
         self.check_ready()
-        async with self._segment_reads.open_segment(principal.name, segment_id) as source:
+        async with self._segment_reads.open_segment(principal.name, segment_id, as_stored=request.as_stored) as source:
             yield source
 
     async def verify_durable_file(self, segment_id: str) -> None:

@@ -126,8 +126,7 @@ class SegmentCache:
                 del self._pin_counts[segment_id]
 
     @contextlib.asynccontextmanager
-    async def create_incoming(self, segment_id: str, size: int, segment_size: int) -> AsyncIterator[IncomingSegment]:
-        """Receive a stored file of `size` bytes, which is expected to decode to `segment_size`."""
+    async def create_incoming(self, segment_id: str, size: int) -> AsyncIterator[IncomingSegment]:
         await self.reclaim_space(size)
         async with self.files.create_incoming(segment_id, size) as incoming:
             yield incoming

@@ -114,11 +114,9 @@ class SegmentFiles:
                 await self.run_blocking(deferred.close)
 
     @contextlib.asynccontextmanager
-    async def create_incoming(
-        self, segment_id: str, size: int, verifier_type: type[SegmentVerifier] | None = None
-    ) -> AsyncIterator[IncomingSegment]:
+    async def create_incoming(self, segment_id: str, size: int) -> AsyncIterator[IncomingSegment]:
         """Reserve space for a transfer. Unless it is published, its bytes are discarded on exit."""
-        verifier = (verifier_type or self._verifier_type)(segment_id, size)
+        verifier = self._verifier_type(segment_id, size)
         self.check_space(size)
         with contextlib.ExitStack() as reservation:
             reservation.enter_context(self._reserve_transfer(segment_id, size))

@@ -21,6 +21,7 @@ from replayhub.transport.kit import Kit
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     SEGMENTS_PATH,
+    STORED_FORM_QUERY,
     R,
     Request,
     Upload,
@@ -157,10 +158,11 @@ class BlockingChannel:
 
     @contextlib.contextmanager
     def get_segment(
-        self, segment_id: str, timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS
+        self, segment_id: str, timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS, *, as_stored: bool = False
     ) -> Iterator[tuple[int, Iterator[bytes]]]:
-        """Yield the size of a segment and its bytes, which the caller must verify."""
-        with self._open_response("GET", SEGMENTS_PATH + segment_id, {}, None, timeout_seconds) as response:
+        """Yield the size of a segment, or of its stored file, and its bytes, which the caller must verify."""
+        path = SEGMENTS_PATH + segment_id + f"?{STORED_FORM_QUERY}" * as_stored
+        with self._open_response("GET", path, {}, None, timeout_seconds) as response:
             if response.status != 200:
                 raise decode_error(self.url, response.status, self._read_body(response))
             size = check_segment_size(self.url, parse_content_length(response.headers.get("content-length")))

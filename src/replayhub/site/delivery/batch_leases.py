@@ -37,7 +37,8 @@ class BatchLeases:
         if not (self._locks and cached and self._is_ready()):
             return
         self.release_lease(agent_name)
-        if sum(delivery.segment.size for delivery in cached) > MAX_CACHE_FRACTION * self._cache.get_usable_bytes():
+        entries = filter(None, (self._cache.get_trusted_entry(delivery.segment.id) for delivery in cached))
+        if sum(entry.status.size for entry in entries) > MAX_CACHE_FRACTION * self._cache.get_usable_bytes():
             return
         number = self._random.getrandbits(62)  # No later process repeats it.
         if self._locks.acquire_lease(number):

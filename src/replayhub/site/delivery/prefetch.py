@@ -15,7 +15,7 @@ from replayhub.node.transfer_driver import SLOW_TRANSFER_SECONDS
 from replayhub.site.agents.cursors import CursorStore
 from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.site.delivery.demand import AgentDemand
-from replayhub.site.delivery.prefetch_queue import Job, PrefetchQueue
+from replayhub.site.delivery.prefetch_queue import Job, PrefetchQueue, get_cached_size
 from replayhub.site.outbox.queue import Outbox
 from replayhub.transfer.events import Priority
 from replayhub.transport.messages.batch import MAX_SEGMENT_BATCH_LENGTH
@@ -186,9 +186,9 @@ class Prefetcher:
     def _is_worth_prefetching(self, add: Add) -> bool:
         if self.is_lost(add.id):
             return False
-        if not self._needs.is_prefetch_wasted(add.id) and self._node.cache.has_space_for(add.size, set()):
+        if not self._needs.is_prefetch_wasted(add.id) and self._node.cache.has_space_for(get_cached_size(add), set()):
             return True  # Whoever needs it, which is a query.
         agent_names = self._needs.find_needing_agents(add.id)
         if not agent_names and self._needs.is_prefetch_wasted(add.id):
             return False
-        return self._node.cache.has_space_for(add.size, agent_names)
+        return self._node.cache.has_space_for(get_cached_size(add), agent_names)

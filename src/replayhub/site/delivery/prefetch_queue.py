@@ -14,6 +14,11 @@ MAX_GROUP_LENGTH = 1024
 MAX_LAG_SECONDS = 120.0  # A site whose oldest job has waited longer cannot take the whole feed. A burst takes less.
 
 
+def get_cached_size(add: Add) -> int:
+    """Return the bytes that a download of the segment takes in a `DecodingCache`."""
+    return add.size if add.size <= MAX_BATCHED_SEGMENT_BYTES else add.stored_size
+
+
 class Job(NamedTuple):
     position: int
     add: Add

@@ -18,7 +18,7 @@ from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.fair_queue import RoundRobin
 from replayhub.site.delivery.lost_positions import LostPositions
 from replayhub.site.delivery.prefetch import Prefetcher
-from replayhub.site.delivery.prefetch_queue import Job
+from replayhub.site.delivery.prefetch_queue import Job, get_cached_size
 from replayhub.store.cache import SegmentCache
 from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
 from replayhub.transport.messages.agent import PullOrder
@@ -219,7 +219,7 @@ class PullScan:
     def mark_delivered(self, segment_ids: Collection[str]) -> None:
         self.skipped = BitMap64()
         self._overtaken_count = sum(key not in segment_ids for key in itertools.islice(self._window, len(segment_ids)))
-        self._batch_bytes = sum(self._window[segment_id].add.size for segment_id in segment_ids)
+        self._batch_bytes = sum(get_cached_size(self._window[segment_id].add) for segment_id in segment_ids)
         for segment_id in segment_ids:
             self._round_robin.record_delivery(self._window.pop(segment_id).add)
 
@@ -233,7 +233,7 @@ class PullScan:
         job_bytes, usable_bytes = 0, self._cache.get_usable_bytes()
         # Overtaken candidates are downloaded for the next pull, or cached ones could fill every batch.
         for candidate in self._generate_uncached(limit + self._overtaken_count):
-            job_bytes += candidate.add.size
+            job_bytes += get_cached_size(candidate.add)
             if self._batch_bytes > max(0, usable_bytes - job_bytes) and len(jobs) >= self._overtaken_count:
                 break  # The download would evict a part of the batch.
             jobs.append(Job(next(iter(candidate.adds)), candidate.add, attempt_count=int(candidate.is_retry)))

@@ -2,7 +2,8 @@
 
 from replayhub.errors import NotFoundError, UnavailableError
 from replayhub.node.base import Node
-from replayhub.segment.header import MAX_HEADER_BYTES, decode_header
+from replayhub.segment.header import MAX_HEADER_BYTES
+from replayhub.segment.stored_file import decode_stored_header
 from replayhub.site.agents.cursors import CursorStore
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.catalog.orphaned_adds import OrphanedAdds
@@ -85,5 +86,5 @@ class ReaderRequests:
                 raise UnavailableError(f"{self._node.name} does not list segment {segment_id} yet.") from None
             raise
         self._node.catalog.check_not_pruned(segment_id)
-        header = decode_header(prefix)
+        header = decode_stored_header(prefix)
         return SegmentEntry(segment_id, header.task, header.size, header.row_count, self._node.name, *publication)

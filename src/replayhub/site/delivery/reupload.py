@@ -7,6 +7,7 @@ from replayhub.concurrency import get_time
 from replayhub.errors import ReplayHubError
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
+from replayhub.node.segment_sources import open_segment_source
 from replayhub.site.catalog.lost_segments import LostSegments
 from replayhub.site.outbox.uploader import Uploader
 from replayhub.transport.messages.base import Upload
@@ -51,6 +52,6 @@ class Reuploader:
 
     async def _upload_segment(self, segment_id: str) -> None:
         # R7: the cache and then the hubs verify the hash. R8: both refuse a pruned ID.
-        async with self._node.open_segment_file(segment_id, may_fetch=False) as source:
+        async with open_segment_source(self._node, REPAIR_AGENT, segment_id, may_fetch=False) as source:
             await self._uploader.send_segment(Upload(segment_id, source.size, REPAIR_AGENT), source.read_chunks)
         logger.warning("No reachable hub had segment %s. Its cached copy was uploaded.", segment_id)

@@ -8,7 +8,7 @@ from replayhub.node.base import Node
 from replayhub.node.segment_sources import open_segment_source
 from replayhub.store.volume import DiskError
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.service import SegmentSource
+from replayhub.transport.service import ReadRequest, SegmentSource
 
 
 class SegmentReads:
@@ -20,7 +20,7 @@ class SegmentReads:
         self._fetch_pool = fetch_pool
 
     @contextlib.asynccontextmanager
-    async def open_segment(self, client: str, segment_id: str) -> AsyncIterator[SegmentSource]:
+    async def open_segment(self, client: str, segment_id: str, *, as_stored: bool) -> AsyncIterator[SegmentSource]:
         node = self._node
         node.catalog.check_not_pruned(segment_id)
         async with node.verify_on_disk_error(segment_id), contextlib.AsyncExitStack() as stack:
@@ -31,8 +31,10 @@ class SegmentReads:
                         await node.fetcher.fetch_segment(segment_id)
                 pool = self._read_pool if self._has_file(segment_id) else self._fetch_pool
                 await stack.enter_async_context(pool.admit(client))
-                source = await stack.enter_async_context(open_segment_source(node, client, segment_id, may_fetch=True))
-            yield source
+                opening = open_segment_source(node, client, segment_id, may_fetch=True, request=ReadRequest(as_stored))
+                source = await stack.enter_async_context(opening)
+            # No range is located for native sending, whose refusals only a node's client retries.
+            yield SegmentSource(source.size, source.read_chunks, source.etag)
 
     def _has_file(self, segment_id: str) -> bool:
         return segment_id in self._node.cache or self._node.durable_files.has_servable_file(segment_id)

@@ -51,7 +51,6 @@ class RelayService:
             self._scheduler.grant_turns(),
             repeat_forever(WindowController(self._scheduler, rank_hubs, RELAY_QUEUE_SECONDS).adjust_window),
             repeat_forever(lambda: self.files.fetch_new_segments(lambda: self.announcer.listener)),
-            self.files.expire_retained(),
         ]
 
     def check_ready(self) -> None:

@@ -1,32 +1,23 @@
 """Fetches new segments for a relay, and opens their stored files, whether they are complete or still arriving."""
 
-import asyncio
 import contextlib
-import math
 from collections.abc import AsyncIterator, Callable
 from typing import NoReturn
 
 from replayhub.catalog.catalog import Catalog
-from replayhub.catalog.database import Transaction
 from replayhub.catalog.records import Add
-from replayhub.concurrency import get_time
 from replayhub.errors import NotFoundError
 from replayhub.node.download_state import SegmentDownload
 from replayhub.node.environment import Environment
 from replayhub.node.fetcher import SegmentFetcher
+from replayhub.segment.stored_file import PREAMBLE_FIELD_BYTES, decode_preamble
 from replayhub.site.relay.discovery import is_relayed
-from replayhub.site.relay.retained_files import RetainedFiles, open_incoming
-from replayhub.store.chunks import create_chunk_reader, create_range_locator
+from replayhub.store.chunks import create_chunk_reader, create_range_locator, read_range
 from replayhub.store.decoding_cache import DecodingCache
-from replayhub.store.incoming import IncomingSegment
-from replayhub.store.volume import DiskError
 from replayhub.transfer.events import Priority
 from replayhub.transport.service import SegmentSource
 
 MAX_DOWNLOAD_COUNT = 32  # Of the whole site. Beyond it, the relay starts none.
-MAX_RETAINED_BYTES = 2 * 10**9
-RETAINED_CACHE_FRACTION = 0.1
-EXPIRY_CHECK_INTERVAL_SECONDS = 30.0
 
 
 class StoredFiles:
@@ -39,32 +30,12 @@ class StoredFiles:
         fetcher: SegmentFetcher,
         should_suspend: Callable[[], bool],
     ) -> None:
-        capacity_bytes = min(MAX_RETAINED_BYTES, int(cache.get_capacity_bytes() * RETAINED_CACHE_FRACTION))
-        self.retained = RetainedFiles(capacity_bytes)
         self._site_name = site_name
         self._environment = environment
         self._catalog = catalog
         self._cache = cache
         self._fetcher = fetcher
         self._should_suspend = should_suspend
-        cache.on_decoded = self._retain_file
-        catalog.prune_listeners.append(self._apply_prunes)
-
-    def _retain_file(self, incoming: IncomingSegment) -> None:
-        with contextlib.suppress(DiskError):
-            if incoming.etag and incoming.id in self._cache:  # R8: a prune during the download has removed the entry.
-                self.retained.insert(incoming)
-
-    def _apply_prunes(self, transaction: Transaction, segment_ids: list[str]) -> None:
-        transaction.on_commit(lambda: self.retained.discard(segment_ids))
-
-    async def expire_retained(self) -> NoReturn:
-        try:
-            while True:
-                await asyncio.sleep(EXPIRY_CHECK_INTERVAL_SECONDS)
-                self.retained.discard_expired(get_time())
-        finally:
-            self.retained.discard_expired(math.inf)
 
     async def fetch_new_segments(self, is_serving: Callable[[], object]) -> NoReturn:
         """Other sites ask for a segment as soon as it is listed, however long this site's prefetch queue is."""
@@ -86,7 +57,7 @@ class StoredFiles:
         if (
             is_relayed(add, self._environment.get_wall_time)
             and self._fetcher.count_large_downloads() < MAX_DOWNLOAD_COUNT
-            and self._cache.has_space_for(add.size, self._cache.find_readers(add.id))
+            and self._cache.has_space_for(add.stored_size, self._cache.find_readers(add.id))
         ):
             return self._fetcher.start_download(add.id, Priority.MOVE, self._should_suspend)[0]
         return None
@@ -101,20 +72,19 @@ class StoredFiles:
             )
             # R7: these bytes are not verified yet. The requester hashes the whole file before anything can read it.
             if download.incoming and download.incoming.etag:
-                with open_incoming(download.incoming) as source:
-                    yield source
+                incoming = download.incoming
+                with incoming.open_range_follower() as (follow_chunks, locate_range, prepare_range):
+                    yield SegmentSource(incoming.size, follow_chunks, incoming.etag, locate_range, prepare_range)
                 return
-        if segment_id in self.retained:
-            with self.retained.open_source(segment_id) as source:
-                yield source
-            return
-        is_cached = add.stored_size == add.size and self._cache.is_ready(segment_id)
-        if not (file := is_cached and self._cache.files.open_servable_file(segment_id)):
+        if not (file := self._cache.is_ready(segment_id) and self._cache.files.open_servable_file(segment_id)):
             raise NotFoundError(f"The relay does not hold the stored file of segment {segment_id}.")
         with contextlib.closing(file):
             read_chunks = create_chunk_reader(file, self._environment.run_blocking)
             locate_range = create_range_locator(file, self._environment.run_blocking)
-            yield SegmentSource(file.size, read_chunks, segment_id, locate_range)
+            preamble = decode_preamble(await read_range(read_chunks, 0, min(file.size, PREAMBLE_FIELD_BYTES)))
+            if not preamble and add.stored_size < add.size:
+                raise NotFoundError(f"The relay holds segment {segment_id} only decoded.")
+            yield SegmentSource(file.size, read_chunks, preamble.checksum if preamble else segment_id, locate_range)
 
     async def _wait_for_add(self, segment_id: str) -> Add:
         """Only what hubs have saved for another site is served, so none of this hospital's data leaves here."""
