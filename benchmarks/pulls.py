@@ -84,13 +84,16 @@ def limit_page_cache(cache_path: Path, max_bytes: float) -> None:
 
 
 @contextlib.contextmanager
-def run_network(directory: Path, site_cores: list[int]) -> Iterator[LocalNetwork]:
+def run_network(directory: Path, site_cores: list[int], memory_cache_size: str | None) -> Iterator[LocalNetwork]:
     port, reservation = reserve_ports()
     hubs = [HubEntry(name=f"hub-{index}", address=f"127.0.0.1:{port + index}") for index in (0, 1)]
     sites = [SiteEntry(name=name, address=f"127.0.0.1:{port + index}") for index, name in ((2, "source"), (3, "site"))]
     provision_network(directory, Inventory(hubs, sites))
     source_config = directory / "source/site.toml"
     source_config.write_text(f'cache_size = "200 MB"\nprefetch_tasks = []\n{source_config.read_text()}')
+    if memory_cache_size:
+        site_config = directory / "site/site.toml"
+        site_config.write_text(f'memory_cache_size = "{memory_cache_size}"\n{site_config.read_text()}')
     with reservation, LocalNetwork(directory) as network:
         with use_cores(site_cores):
             network.nodes["site"].start()
@@ -106,6 +109,7 @@ def run_network(directory: Path, site_cores: list[int]) -> Iterator[LocalNetwork
 @click.option("--site-cores", "site_core_count", default=3)
 @click.option("--agents", "agent_count", default=4)
 @click.option("--page-cache", "page_cache_bytes", default=8e9, help="Bytes of the site's files that stay in memory.")
+@click.option("--memory-cache-size", help="For site.toml. An idle host of 12 GiB has about 4 GB.")
 @click.option("--simultaneous", is_flag=True, help="All agents pull at once, and not one after another.")
 @click.option("--unprivileged", is_flag=True, help="As root, subject the agents to RLIMIT_MEMLOCK like other users.")
 def main(
@@ -116,6 +120,7 @@ def main(
     site_core_count: int,
     agent_count: int,
     page_cache_bytes: float,
+    memory_cache_size: str | None,
     simultaneous: bool,
     unprivileged: bool,
 ) -> None:
@@ -124,7 +129,10 @@ def main(
     os.sched_setaffinity(0, cores[site_core_count:] or cores)
     if unprivileged:
         require(ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_IPC_LOCK, 0, 0, 0) == 0, "the loss of CAP_IPC_LOCK")
-    with tempfile.TemporaryDirectory() as name, run_network(Path(name, "network"), site_cores) as network:
+    with (
+        tempfile.TemporaryDirectory() as name,
+        run_network(Path(name, "network"), site_cores, memory_cache_size) as network,
+    ):
         directory, site = Path(name), network.nodes["site"]
         kit_path, cache_path = site.directory / "agent.toml", site.directory / "data/cache"
         write_volume(payload, directory)

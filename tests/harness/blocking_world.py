@@ -136,7 +136,7 @@ class _AgentChannel:
         self.world.oracle.payloads[upload.id] = b"".join(chunks)
         return self.world.run_coroutine(self._create_channel().put_segment(upload, self.world.read_chunks(upload)))
 
-    def get_segment(self, segment_id, _timeout_seconds):
+    def get_segment(self, segment_id, _timeout_seconds, **_options):
         async def download_segment():
             async with self._create_channel().get_segment(segment_id) as download:
                 return download.size, [chunk async for chunk in download.chunks]

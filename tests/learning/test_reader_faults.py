@@ -101,7 +101,7 @@ class RestartingSite:
         delivery = Delivery(entry, False, "", None, int(self.time - self._start_time))
         return [delivery] if isinstance(request, SampleSegments) else delivery
 
-    def get_segment(self, _segment_id, timeout_seconds):
+    def get_segment(self, _segment_id, timeout_seconds, **_options):
         self._check_running()
         self.time = min(self.time + timeout_seconds, self._stop_time, self._start_time + 100)
         if self.time < self._start_time + 100:

@@ -15,6 +15,8 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
+from replayhub.store.sealed_files import MADV_POPULATE_READ, libc
+
 Allocator = Callable[[int], memoryview]
 
 MIN_MAPPED_BYTES = 256 * 1024  # Smaller files are read: that is as fast, and the kernel limits the number of mappings.
@@ -22,13 +24,6 @@ MAX_MAPPED_DISK_FRACTION = 0.25  # Of the free space. A mapping keeps its file's
 MAX_BUFFER_EXCESS = 1.6  # The size of a reused buffer over that of its segment.
 
 _MLOCK_ONFAULT = 1  # A plain `mlock` would copy every page of a private, writable mapping.
-_MADV_POPULATE_READ = 22  # Reports an unreadable block as an error, where a page fault would raise SIGBUS.
-
-_libc = ctypes.CDLL(None)
-_libc.mmap.restype = ctypes.c_ssize_t
-_libc.mmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long)
-_libc.munmap.argtypes = (ctypes.c_void_p, ctypes.c_size_t)
-_libc.mlock2.argtypes = _libc.madvise.argtypes = (ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)
 
 _mappings: "weakref.WeakValueDictionary[int, ctypes.Array[ctypes.c_ubyte]]" = weakref.WeakValueDictionary()
 _mapped_sizes: dict[int, int] = {}  # By address.
@@ -77,7 +72,7 @@ def _map_locked(file: io.FileIO, size: int) -> memoryview | None:
 
     The mapping is copy-on-write, so a library that ignores NumPy's read-only flag neither crashes nor alters the file.
     """
-    address = _libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE, file.fileno(), 0)
+    address = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_PRIVATE, file.fileno(), 0)
     if address == -1:
         return None
     mapping = _mappings[address] = (ctypes.c_ubyte * size).from_address(address)
@@ -87,11 +82,11 @@ def _map_locked(file: io.FileIO, size: int) -> memoryview | None:
 
 
 def _unmap_file(address: int) -> None:
-    _libc.munmap(address, _mapped_sizes.pop(address))
+    libc.munmap(address, _mapped_sizes.pop(address))
 
 
 def _lock_pages(address: int, size: int) -> bool:
-    return not (_libc.mlock2(address, size, _MLOCK_ONFAULT) or _libc.madvise(address, size, _MADV_POPULATE_READ))
+    return not (libc.mlock2(address, size, _MLOCK_ONFAULT) or libc.madvise(address, size, MADV_POPULATE_READ))
 
 
 def _copy_file(file: io.FileIO, size: int, allocate: Allocator = allocate_buffer) -> memoryview:

@@ -12,6 +12,7 @@ from replayhub.client.resident_memory import Allocator, allocate_buffer, load_re
 from replayhub.errors import InvalidSegmentError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import decode_arrays
 from replayhub.segment.stored_file import StoredFileVerifier
+from replayhub.store.decoded_memory import MemoryHandle, request_segment
 from replayhub.store.decompression import decompress_into
 from replayhub.store.leases import is_lease_held
 from replayhub.transport.blocking import BlockingChannel
@@ -77,12 +78,14 @@ def has_lease(channel: BlockingChannel, delivery: Delivery) -> bool:
 
 
 def load_cached_file(delivery: Delivery, allocate: Allocator = allocate_buffer) -> memoryview | None:
-    """Return the segment in the site's file, if that is intact.
+    """Return the segment from the site's memory, or from its file if that is intact.
 
     R7: the site's hash does not cover a page that was evicted and read from the disk again, and no process can tell
     whether another one has caused that. So the file is first made resident, and then hashed. Only damage can have
     changed it since the site checked that it is, or decodes to, the ID. So its XXH3 hash from that pass suffices.
     """
+    if delivery.memory and (data := request_segment(MemoryHandle(*delivery.memory), delivery.segment.size)):
+        return data
     # The file is absent on another host, and after its eviction or prune.
     with contextlib.suppress(OSError, InvalidSegmentError), io.FileIO(delivery.path) as file:
         status, entry = os.fstat(file.fileno()), delivery.segment

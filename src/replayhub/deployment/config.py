@@ -34,6 +34,7 @@ class SiteConfig(msgspec.Struct, kw_only=True):
     listen: str
     preferred_hub: Name | None = None
     cache_size: Size | None = None
+    memory_cache_size: Size | None = None
     outbox_size: Size | None = None
     download_rate_limit: Rate | None = None
     upload_rate_limit: Rate | None = None

@@ -51,6 +51,7 @@ from replayhub.site.outbox.rows import read_unsaved_sizes
 from replayhub.site.site import Site, SiteOptions
 from replayhub.store.blocks import unmap_free_blocks
 from replayhub.store.data_directory import DataDirectory
+from replayhub.store.decoded_memory import DecodedMemory
 from replayhub.store.disk import DiskVolume
 from replayhub.store.leases import DirectoryLeases
 from replayhub.store.line_file import LineFile
@@ -107,6 +108,7 @@ def serve_site(config_path: Path, *, listen: str | None = None, rebuild: bool = 
     overrides = _drop_unset(
         preferred_hub=config.preferred_hub,
         cache_bytes=config.cache_size,
+        memory_cache_bytes=config.memory_cache_size,
         outbox_bytes=config.outbox_size,
         download_bytes_per_second=config.download_rate_limit,
         upload_bytes_per_second=config.upload_rate_limit,
@@ -360,5 +362,6 @@ class _NodeProcess:
                 damaged_database=self._damaged_database,
                 egress_log=LineFile(self._directory.egress_log_path),
                 cache_leases=cache_leases,
+                decoded_memory=None if self._ownership.is_hub else DecodedMemory(),
                 seal_file=seal_file,
             )

@@ -9,6 +9,7 @@ from replayhub.catalog.damaged_catalog import DamagedStream, DamagedStreams
 from replayhub.catalog.database import Database
 from replayhub.catalog.rows import Bodies
 from replayhub.concurrency import BlockingRunner
+from replayhub.store.decoded_memory import DecodedMemory
 from replayhub.store.volume import Volume
 from replayhub.transport.messages.sync import HubSignature
 from replayhub.transport.service import Channel
@@ -82,6 +83,7 @@ class Environment:
     damaged_database: SalvageSource | None = None  # None if a damaged database is deleted instead of kept.
     egress_log: LineLog | None = None  # A site records its uploads there. It outlasts the loss of the data directory.
     cache_leases: LeaseLocks | None = None  # On the root of `cache_volume`.
+    decoded_memory: DecodedMemory | None = None  # Of a site.
     seal_file: VolatileFile | None = None  # Of a site (Q7).
 
     def create_nonce(self) -> int:

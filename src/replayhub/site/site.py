@@ -74,6 +74,7 @@ class SiteOptions:
     agent_token_hash: str  # At the start. `AgentTokens` has the current one.
     preferred_hub: str | None = None
     cache_bytes: int = 50 * 10**9
+    memory_cache_bytes: float = math.inf  # The available memory limits it too.
     outbox_bytes: int = 50 * 10**9
     download_bytes_per_second: float | None = None
     upload_bytes_per_second: float | None = None
@@ -115,6 +116,7 @@ class Site(Node):
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
         )
+        self.cache.memory, self.cache.is_unlearned = environment.decoded_memory, needs.is_unlearned
         self.deliverer = Deliverer(
             self, self.cursors, self.sessions, self.prefetcher, needs, self.lost_segments, index, self._leases
         )
@@ -141,7 +143,7 @@ class Site(Node):
             AdmissionPool(name, environment.random, slot_count=64, client_slot_count=64, client_queue_length=256)
             for name in ("downloads", "uncached downloads")
         )
-        self._segment_reads = SegmentReads(self, self.read_pool, self.fetch_pool)
+        self._segment_reads = SegmentReads(self, self.cache.memory, self.read_pool, self.fetch_pool)
         if options.download_bytes_per_second:
             self.downloader.set_rate_limit(options.download_bytes_per_second)
         if options.upload_bytes_per_second:
@@ -235,6 +237,7 @@ class Site(Node):
             repeat_forever(self.relay_discovery.refresh_links),
             *(self.relay.list_background_work(self.mirror.rank_hubs) if self.relay else ()),
             repeat_forever(lambda: self._leases.release_on_rollback(self.links.changed)),
+            *self.cache.list_background_work(self.options.memory_cache_bytes),
             repeat_forever(self.prefetcher.queue_new_segments),
             *(repeat_forever(self.uploader.upload_next) for _ in range(UPLOAD_CONCURRENCY)),
             *(repeat_forever(self.uploader.retry_next) for _ in range(RETRY_CONCURRENCY)),

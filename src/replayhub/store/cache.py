@@ -15,6 +15,7 @@ from dataclasses import dataclass
 
 from replayhub.concurrency import KeyedLock, Signal, get_time
 from replayhub.errors import ReplayHubError, UnavailableError
+from replayhub.store.decoded_memory import MemoryHandle
 from replayhub.store.files import SegmentFiles
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.small_segments import VerifiedFile, verify_stored
@@ -37,6 +38,7 @@ class CacheEntry:
     status: FileStatus
     trusted_until: float
     xxh3: str | None  # Of the bytes that were verified.
+    memory: MemoryHandle | None = None  # Of the decoded bytes. A site's `get_trusted_entry` updates it.
 
 
 class SegmentCache:

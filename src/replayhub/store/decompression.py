@@ -64,20 +64,22 @@ def decompress_bytes(stored_file: bytes, max_bytes: int) -> bytes:
 def decompress_into(segment_id: str, stored_file: memoryview, output: memoryview, *, is_verified: bool) -> memoryview:
     """Block to fill `output` with the segment, and return it. Raise InvalidSegmentError unless it has the ID (R7).
 
-    `is_verified` means that `verify_decompressed` has accepted the same bytes. That spares the hash if one window spans
+    `is_verified` means that a site has decoded the same bytes to the ID. That spares the hash if one window spans
     the segment. A match beyond a smaller window could give other bytes here than in a stream, which reuses its buffer.
     """
     frames = stored_file[CHECKSUM_START + int.from_bytes(stored_file[len(MAGIC) : CHECKSUM_START], "little") :]
     decompressor = zstandard.ZstdDecompressor(max_window_size=1 << WINDOW_LOG)
     try:
         # With all input and output in one call, zstd uses `output` as its window, and so copies nothing.
-        decoded_bytes = decompressor.stream_reader(frames, read_across_frames=True).readinto(output)
+        reader = decompressor.stream_reader(frames, read_across_frames=True)
+        if reader.readinto(output) < len(output) or reader.read(1):
+            raise InvalidSegmentError(f"The compressed file does not decode to its declared {len(output)} bytes.")
         first_frame = zstandard.get_frame_parameters(frames)
     except zstandard.ZstdError as error:
         raise InvalidSegmentError(f"The compressed file cannot be decoded: {error}.") from error
-    if not (is_verified and decoded_bytes == len(output) == first_frame.content_size <= first_frame.window_size):
+    if not (is_verified and len(output) == first_frame.content_size <= first_frame.window_size):
         verifier = SegmentVerifier(segment_id, len(output))
-        verifier.update(output[:decoded_bytes])
+        verifier.update(output)
         verifier.finish()
     return output
 

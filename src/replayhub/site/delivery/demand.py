@@ -82,6 +82,11 @@ class AgentDemand:
                 }
         return set()
 
+    def is_unlearned(self, segment_id: str) -> bool:
+        """Return whether some agent has not committed the segment. Unlike the above, it covers a first pull."""
+        adds = self._catalog.look_up([segment_id], skip_damaged_adds=True).adds.get(segment_id)
+        return bool(adds and not all(cursor.committed.contains_segment(adds) for cursor in self._cursors.values()))
+
     def is_prefetch_wasted(self, segment_id: str) -> bool:
         """Return whether agents take only some of the newest segments, and no timed pull may take this one."""
         if not (skipping := {name: pulls for name, pulls in self._get_active_pulls().items() if pulls.is_skipping}):

@@ -36,7 +36,7 @@ MIN_SCAN_SECONDS = 0.5  # For how long a request searches the catalog, even if i
 def create_delivery(cache: SegmentCache, entry: SegmentEntry, *, is_redelivered: bool = False) -> Delivery:
     path = cache.files.volume.get_path(entry.id)
     if cached := cache.get_trusted_entry(entry.id):
-        return Delivery(entry, is_redelivered, path, cached.status.changed_ns, xxh3=cached.xxh3)
+        return Delivery(entry, is_redelivered, path, cached.status.changed_ns, xxh3=cached.xxh3, memory=cached.memory)
     return Delivery(entry, is_redelivered, path, None)
 
 

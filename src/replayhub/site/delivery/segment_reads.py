@@ -1,21 +1,32 @@
 """Admits the agents' `GET` requests for segments (R18)."""
 
 import contextlib
-from collections.abc import AsyncIterator
+import functools
+from collections.abc import AsyncGenerator, AsyncIterator
 
 from replayhub.errors import StorageFullError
 from replayhub.node.base import Node
 from replayhub.node.segment_sources import open_segment_source
-from replayhub.store.volume import DiskError
+from replayhub.store.chunks import READ_CHUNK_BYTES
+from replayhub.store.decoded_memory import DecodedMemory
+from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.service import ReadRequest, SegmentSource
+
+
+async def _read_memory(data: memoryview, start: int, stop: int) -> AsyncGenerator[Chunk, None]:
+    for offset in range(start, stop, READ_CHUNK_BYTES):
+        yield bytes(data[offset : min(stop, offset + READ_CHUNK_BYTES)])
 
 
 class SegmentReads:
     """A request that starts a download from a hub takes a slot of `fetch_pool`, so it cannot block local reads."""
 
-    def __init__(self, node: Node, read_pool: AdmissionPool, fetch_pool: AdmissionPool) -> None:
+    def __init__(
+        self, node: Node, memory: DecodedMemory | None, read_pool: AdmissionPool, fetch_pool: AdmissionPool
+    ) -> None:
         self._node = node
+        self._memory = memory
         self._read_pool = read_pool
         self._fetch_pool = fetch_pool
 
@@ -31,8 +42,12 @@ class SegmentReads:
                         await node.fetcher.fetch_segment(segment_id)
                 pool = self._read_pool if self._has_file(segment_id) else self._fetch_pool
                 await stack.enter_async_context(pool.admit(client))
-                opening = open_segment_source(node, client, segment_id, may_fetch=True, request=ReadRequest(as_stored))
-                source = await stack.enter_async_context(opening)
+                if self._memory and not as_stored and (data := self._memory.map_segment(segment_id)):
+                    source = SegmentSource(len(data), functools.partial(_read_memory, data), segment_id)
+                else:
+                    source = await stack.enter_async_context(
+                        open_segment_source(node, client, segment_id, may_fetch=True, request=ReadRequest(as_stored))
+                    )
             # No range is located for native sending, whose refusals only a node's client retries.
             yield SegmentSource(source.size, source.read_chunks, source.etag)
 

@@ -105,8 +105,9 @@ class Delivery(msgspec.Struct, gc=False):
     path: str  # On the site's host. The file may be evicted at any time; `GET /v1/segments/{id}` always applies.
     changed_ns: int | None  # The change time (st_ctime) that the file had when the site verified it.
     downloaded_bytes: int = 0  # In a response to `LocateSegment`: the progress of the site's running download.
-    xxh3: str | None = None  # With `changed_ns`: the XXH3-128 hash of the bytes whose ID the site verified.
+    xxh3: str | None = None  # With `changed_ns`: the XXH3-128 hash of the stored file that the site verified.
     lease_number: int | None = None  # While the site holds it (`store.leases`), a pull needs no `LocateSegment`.
+    memory: tuple[str, str, int, int] | None = None  # A `store.decoded_memory.MemoryHandle` of the decoded bytes.
 
 
 class PullBatch(msgspec.Struct):
