@@ -15,10 +15,18 @@ from replayhub.transport.kit import load_kit
 from replayhub.transport.messages.reader import LocateSegment
 from tests.harness import compute_sorted_hashes, pull_segments, wait_until
 from tests.harness.https import send_request
+from tests.harness.node import HOOK_DIRECTORY
 from tests.harness.stored_files import build_stored_file
 from tests.network.test_compression import save_transitions
 
 SEGMENT_BYTES = 5_000_000
+
+
+@pytest.fixture(autouse=True)
+def fix_available_memory(monkeypatch):
+    """Other programs on this host do not affect what the sites keep."""
+    monkeypatch.setenv("PYTHONPATH", str(HOOK_DIRECTORY), prepend=":")
+    monkeypatch.setenv("AVAILABLE_MEMORY_BYTES", str(10**9))
 
 
 def count_memory_files(site):

@@ -11,3 +11,8 @@ if _control_directory := os.environ.get("CHECK_CONTROL_DIRECTORY"):
     from pausable_checks import make_checks_pausable
 
     make_checks_pausable(_control_directory)
+
+if _memory_bytes := int(os.environ.get("AVAILABLE_MEMORY_BYTES", 0)):
+    from replayhub.store import decoded_memory, host_memory
+
+    decoded_memory.read_memory_limits = lambda: [host_memory.MemoryLimit(_memory_bytes, _memory_bytes)]
