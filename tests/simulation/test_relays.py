@@ -16,7 +16,7 @@ from replayhub.transport.messages.access import SetSiteAccess
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.sync import Ping
 from tests.harness.scripted_world import run_script
-from tests.harness.stored_files import join_chunks
+from tests.harness.stored_files import decode_stored_file, join_chunks
 from tests.simulation.relays import RELAY_FAULTS
 from tests.simulation.transfers import Link
 from tests.simulation.world import run_simulation
@@ -67,7 +67,8 @@ async def distribute_segments(world, count=1, receivers=None, **options):
     await publications
     await world.wait_until(lambda: all(upload.id in site.node.cache for upload in uploads for site in receivers))
     for upload in uploads:
-        assert all(site.disk.cache.names[upload.id].data == world.oracle.payloads[upload.id] for site in receivers)
+        contents = {decode_stored_file(site.disk.cache.names[upload.id].data) for site in receivers}
+        assert contents == {world.oracle.payloads[upload.id]}
     return [upload.id for upload in uploads], get_time() - start_time
 
 
