@@ -27,7 +27,12 @@ def start_worker(checkout: Path, *arguments: object) -> subprocess.Popen[str]:
     python_path = checkout / ".venv/bin/python"
     paths = [str(checkout / "src"), str(Path(__file__).parents[2]), *os.environ.get("PYTHONPATH", "").split()]
     return subprocess.Popen(
-        [python_path if python_path.exists() else sys.executable, "-m", "benchmarks.saves.worker", *map(str, arguments)],
+        [
+            python_path if python_path.exists() else sys.executable,
+            "-m",
+            "benchmarks.saves.worker",
+            *map(str, arguments),
+        ],
         env=os.environ | {"PYTHONPATH": os.pathsep.join(paths)},
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
@@ -59,7 +64,9 @@ def main(
     """Print the median milliseconds from `publish` to each state, and of CPU time."""
     with tempfile.TemporaryDirectory(prefix="saves-") as directory, contextlib.ExitStack() as stack:
         write_volume("crop_int16", Path(directory))
-        workers = {path: stack.enter_context(start_worker(path, directory, hub_count, has_regions)) for path in checkouts}
+        workers = {
+            path: stack.enter_context(start_worker(path, directory, hub_count, has_regions)) for path in checkouts
+        }
         for case in cases:
             payload, size, count = case.split(":")
             samples: dict[Path, list[dict[str, float]]] = {path: [] for path in checkouts}

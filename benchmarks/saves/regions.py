@@ -90,4 +90,6 @@ def start_in_regions(network: LocalNetwork) -> None:
         with ThreadPoolExecutor(1) as thread:
             descriptors.append(thread.submit(enter_namespace, host_index).result())
             thread.submit(node.start).result()
-    multiprocessing.get_context("fork").Process(target=forward_packets, args=(descriptors, network), daemon=True).start()
+    multiprocessing.get_context("fork").Process(
+        target=forward_packets, args=(descriptors, network), daemon=True
+    ).start()

@@ -189,6 +189,9 @@ class Hub(Node):
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
         if isinstance(request, sync.GetRecords | replication.ReadSmallReplicas | replication.CopySiteReport):
             await self.sync.check_peer_access(principal)
+        if isinstance(request, replication.CreateAdd):
+            await self.sync.check_peer_access(principal)
+            self.check_serving()
         with act_for_principal(principal):
             return await super().handle_request(principal, request)
 

@@ -55,6 +55,7 @@ def create_routes(hub: "Hub") -> dict[type[Request[Any]], Route]:
         recovery.ExchangeDiskEvidence: Route(HUBS, hub.disk_gossip.handle_exchange),
         replication.SurveyReplicas: Route(HUBS, hub.surveyor.handle_survey),
         replication.VouchForReplicas: Route(HUBS, hub.handle_vouch),
+        replication.CreateAdd: Route(HUBS, hub.uploads.delegated_adds.handle_create_add),
         replication.AcquireReplicas: Route(HUBS, hub.surveyor.handle_acquire),
         replication.ReadSmallReplicas: Route(HUBS, hub.surveyor.handle_read_small),
         replication.ReportSettled: Route(HUBS, hub.surveyor.handle_settled_report),

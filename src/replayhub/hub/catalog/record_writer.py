@@ -36,21 +36,26 @@ class RecordWriter:
 
     async def publish_add(self, upload: Upload, header: SegmentHeader) -> None:
         """List a segment, unless it is listed. R4: the caller knows of two verified, durable copies."""
-        if self._catalog.get_add(upload.id) is None:
-            digest, time = bytes.fromhex(upload.id), self._clock.get_save_time(self._catalog.settings)
-            earliest_time = self._clock.get_earliest_save_time(self._catalog.settings)
-            add = Add(
-                digest, header.task, header.size, header.row_count, upload.site, upload.agent, time, earliest_time
-            )
-            if upload.size != header.size:
-                add = msgspec.structs.replace(add, compressed_size=upload.size)
-            if upload.save_time is not None:  # An import.
-                dot = None if upload.replaced_stream is None else Dot(upload.replaced_stream, upload.replaced_sequence)
-                add = msgspec.structs.replace(
-                    add, time=upload.save_time, earliest_time=upload.earliest_save_time, replaced_dot=dot
-                )
-            await self.publish_records(Kind.ADD, [add])
+        if dot := await self.append_add(upload, header):
+            await self._wait_for_effect(dot)
             self._catalog.check_not_pruned(upload.id)
+
+    async def append_add(self, upload: Upload, header: SegmentHeader) -> Dot | None:
+        """Like `publish_add`, but return once the add is pending."""
+        if self._catalog.get_add(upload.id) is not None:
+            return None
+        self._catalog.check_not_pruned(upload.id)
+        digest, time = bytes.fromhex(upload.id), self._clock.get_save_time(self._catalog.settings)
+        earliest_time = self._clock.get_earliest_save_time(self._catalog.settings)
+        add = Add(digest, header.task, header.size, header.row_count, upload.site, upload.agent, time, earliest_time)
+        if upload.size != header.size:
+            add = msgspec.structs.replace(add, compressed_size=upload.size)
+        if upload.save_time is not None:  # An import.
+            dot = None if upload.replaced_stream is None else Dot(upload.replaced_stream, upload.replaced_sequence)
+            add = msgspec.structs.replace(
+                add, time=upload.save_time, earliest_time=upload.earliest_save_time, replaced_dot=dot
+            )
+        return await self._append_records(Kind.ADD, [add])
 
     async def publish_prunes(
         self, segment_ids: Sequence[str], actor: str, reason: str, window_size: int = MAX_IDS_PER_PRUNE

@@ -10,6 +10,7 @@ from replayhub.concurrency import gather_all, get_time
 from replayhub.errors import StorageFullError, UnavailableError, UnreachableError
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.replicas.store import ReplicaStore
+from replayhub.hub.replication.delegated_add import AddDelegation, DelegatedAddWriter
 from replayhub.hub.replication.rebalancing import MoveQueue
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
@@ -41,6 +42,7 @@ class _TimedBody:
 
 class UploadReceiver:
     def __init__(self, node: Node, replicas: ReplicaStore, author: RecordWriter, moves: MoveQueue) -> None:
+        self.delegated_adds = DelegatedAddWriter(replicas, author)
         self._node = node
         self._replicas = replicas
         self._author = author
@@ -79,17 +81,23 @@ class UploadReceiver:
             # R5: a holder would list an interrupted import with the present time. It lists no replica without a site.
             upload = Upload(upload.id, upload.size)
         is_overrun, body = self._is_overrun(upload), _TimedBody(chunks)
-        async with self._create_incoming(upload, is_overrun=is_overrun) as incoming:
-            if not self._list_peers(upload):
-                raise UnavailableError(f"Hub {self._node.name} reaches no other hub that can store the second copy.")
-            if is_overrun:
-                write = self._replicas.receive_replica(incoming, body)
-            else:
-                write = self._replicas.store_replica(incoming, upload, body)
-            _, second_hub = await gather_all(write, self._forward_segment(incoming, upload))
-            if is_overrun:  # Only now, because no prune would remove a single, unlisted copy above the cap.
-                await self._replicas.publish_replica(incoming, upload)
-        store_seconds = body.get_seconds_since_end()
+        async with AddDelegation(self._node.catalog, upload).cancel_on_exit() as delegation:
+            async with self._create_incoming(upload, is_overrun=is_overrun) as incoming:
+                if not self._list_peers(upload):
+                    raise UnavailableError(
+                        f"Hub {self._node.name} reaches no other hub that can store the second copy."
+                    )
+                if is_overrun:
+                    write = self._replicas.receive_replica(incoming, body)
+                elif publication is upload:
+                    write = self._store_and_delegate(incoming, upload, body, delegation)
+                else:
+                    write = self._replicas.store_replica(incoming, upload, body)
+                _, second_hub = await gather_all(write, self._forward_segment(incoming, upload))
+                if is_overrun:  # Only now, because no prune would remove a single, unlisted copy above the cap.
+                    await self._replicas.publish_replica(incoming, upload)
+            store_seconds = body.get_seconds_since_end()
+            await delegation.wait_for_add(str(second_hub))
         # R4: both hubs have verified the hash and synced the file, its name and its row.
         await self._author.publish_add(publication, incoming.get_header())
         # P1: the add is now durable on two hubs too, so the loss of any one hub loses neither bytes nor listing.
@@ -102,6 +110,16 @@ class UploadReceiver:
             add_seconds=seconds - store_seconds,
         )
 
+    async def _store_and_delegate(
+        self, incoming: IncomingSegment, upload: Upload, chunks: AsyncIterable[Chunk], delegation: AddDelegation
+    ) -> None:
+        await self._replicas.store_replica(incoming, upload, chunks)
+        # Without a third hub, the second one could not put its add into effect if this hub failed after "saved".
+        if len(self._node.links.list_reachable()) >= 2:
+            suspects = self._node.range_uploader.list_suspects()
+            if link := min(self._list_peers(upload), key=lambda link: link.name in suspects, default=None):
+                delegation.send_request(link)
+
     def _attribute_repair(self, upload: Upload) -> Upload:
         """The site that sends a cached copy need not be its publisher, so only an existing add can attribute it."""
         if (add := self._node.catalog.get_add(upload.id)) is None:
@@ -112,6 +130,7 @@ class UploadReceiver:
         body = _TimedBody(chunks)
         async with self._create_incoming(upload, is_overrun=self._is_overrun(upload)) as incoming:
             await self._replicas.store_replica(incoming, upload, body)
+        self.delegated_adds.record_copy(upload, incoming.get_header())
         # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
         return UploadResult("stored", commit_seconds=body.get_seconds_since_end())
 

@@ -92,6 +92,16 @@ class ReportCorruption(Request[Empty]):
     id: SegmentId
 
 
+class CreateAdd(Request[Empty]):
+    """States that the sender has stored `upload`. The receiver appends its add once it has the second copy (R4)."""
+
+    upload: Upload
+
+    def __post_init__(self) -> None:
+        if self.upload.save_time is not None:
+            raise ValueError("only an operator's upload may have a save_time")
+
+
 class AbortUpload(Request[Empty]):
     """Discards the ranges that the caller has sent with `upload_id`, unless they are the whole file."""
 
