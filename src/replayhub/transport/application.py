@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import urllib.parse
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Sequence
 from typing import Any, Protocol
 
 import msgspec
@@ -24,6 +24,7 @@ from replayhub.store.volume import Chunk
 from replayhub.transport.body_length import parse_body_length
 from replayhub.transport.connection_limits import ConnectionLimiter
 from replayhub.transport.exchange import Exchange
+from replayhub.transport.local_body import LOCAL_BODY_HEADER
 from replayhub.transport.messages.base import (
     API_PREFIX,
     REPLICAS_PATH,
@@ -87,9 +88,11 @@ class Application:
             self._transfer_count -= 1
             self._transfer_ended.notify()
 
-    async def _read_authenticated_chunks(self, exchange: Exchange) -> AsyncIterator[Chunk]:
+    async def _read_authenticated_chunks(
+        self, exchange: Exchange, batches: AsyncIterator[Sequence[Chunk]]
+    ) -> AsyncIterator[Chunk]:
         token = exchange.get_token()
-        async for chunks in exchange.read_batches():
+        async for chunks in batches:
             self._service.authenticate(token)  # A revocation also ends uploads that are in progress.
             for chunk in chunks:
                 yield chunk
@@ -177,15 +180,21 @@ class Application:
             raise InvalidRequestError(f"Invalid upload: {error}.") from error
         fields: dict[str, object] = dict(urllib.parse.parse_qsl(exchange.scope.query_string))
         fields |= {"id": segment_id, "is_replica": exchange.path.startswith(REPLICAS_PATH)}
+        secret = exchange.scope.headers.get(LOCAL_BODY_HEADER)
         try:
             if "upload_id" in fields:
                 fields["stop"] = msgspec.convert(fields.get("start", 0), int, strict=False) + size
             else:
-                fields |= {"size": size, "start": 0, "stop": 0}
+                fields |= {"size": fields.get("size") if secret else size, "start": 0, "stop": 0}
             upload = msgspec.convert(fields, Upload, strict=False)
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"Invalid query parameter: {error}.") from error
         if upload.save_time is not None:  # A publisher could otherwise evade a recall by time.
             principal.require_role("operator")
-        chunks = self._read_authenticated_chunks(exchange)
-        exchange.send_message(await self._service.put_segment(principal, upload, chunks))
+        async with contextlib.AsyncExitStack() as stack:
+            batches: AsyncIterator[Sequence[Chunk]] = exchange.read_batches()
+            if secret:
+                principal.require_role("agent")
+                batches = await stack.enter_async_context(exchange.open_local_body(secret, upload.size))
+            chunks = self._read_authenticated_chunks(exchange, batches)
+            exchange.send_message(await self._service.put_segment(principal, upload, chunks))

@@ -7,17 +7,19 @@ import os
 import queue
 import socket
 import ssl
+import urllib.parse
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, cast
 
 import msgspec
 import urllib3
 
-from replayhub.errors import ConfigurationError, ReplayHubError, UnreachableError
+from replayhub.errors import ConfigurationError, NotFoundError, ReplayHubError, UnreachableError
 from replayhub.store.volume import Chunk
 from replayhub.transport.kit import Kit
+from replayhub.transport.local_body import LOCAL_BODY_HEADER, MIN_LOCAL_BODY_BYTES, LocalBodySender
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     SEGMENTS_PATH,
@@ -46,6 +48,7 @@ DOWNLOAD_CHUNK_BYTES = 1024 * 1024
 MAX_WRITE_BYTES = 1024 * 1024  # The timeout of a socket applies to a whole write, whatever its progress.
 MAX_IDLE_CONNECTION_COUNT = 32  # To one node.
 PING_TIMEOUT_SECONDS = 2.0
+HTTPS_PORT = 443
 
 _SOCKET_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -57,6 +60,8 @@ _SOCKET_OPTIONS = (
 
 # Set during an upload. urllib3 has no other way to pass a value to the socket of one request.
 _stall_detector = contextvars.ContextVar[StallDetector | None]("stall_detector", default=None)
+
+_remote_urls: set[str] = set()  # Of the sites that could not connect to a Unix socket of this process.
 
 
 class _TlsSocket(ssl.SSLSocket):
@@ -132,10 +137,21 @@ class BlockingChannel:
         self, upload: Upload, chunks: Iterable[Chunk], timeout_seconds: float = INACTIVITY_TIMEOUT_SECONDS
     ) -> UploadResult:
         """`timeout_seconds` limits the time without progress at a node that does not answer, not the whole upload."""
-        timeout_seconds = min(timeout_seconds, INACTIVITY_TIMEOUT_SECONDS)
-        context = contextvars.copy_context()
-        context.run(_stall_detector.set, StallDetector(timeout_seconds, self._ping_node))
-        return context.run(self._send_upload, upload, chunks, timeout_seconds)
+        is_large_publication = self.kit.role == "agent" and upload.size >= MIN_LOCAL_BODY_BYTES
+        if is_large_publication and isinstance(chunks, Sequence) and self.url not in _remote_urls:
+            sender = LocalBodySender(chunks, urllib.parse.urlsplit(self.url).port or HTTPS_PORT)
+            path, headers = f"{upload.get_path()}&size={upload.size}", {LOCAL_BODY_HEADER: sender.secret}
+            try:
+                with sender.serve_body():
+                    return self._send_upload(path, headers, b"", timeout_seconds, lambda: sender.sent_bytes)
+            except NotFoundError:
+                _remote_urls.add(self.url)
+        parts = (
+            memoryview(chunk)[offset : offset + MAX_WRITE_BYTES]
+            for chunk in chunks
+            for offset in range(0, len(chunk), MAX_WRITE_BYTES)
+        )
+        return self._send_upload(upload.get_path(), {"content-length": str(upload.size)}, parts, timeout_seconds)
 
     def _ping_node(self) -> bool:
         try:
@@ -144,17 +160,22 @@ class BlockingChannel:
             return not isinstance(error, UnreachableError)
         return True
 
-    def _send_upload(self, upload: Upload, chunks: Iterable[Chunk], timeout_seconds: float) -> UploadResult:
-        headers = {"content-length": str(upload.size)}
-        parts = (
-            memoryview(chunk)[offset : offset + MAX_WRITE_BYTES]
-            for chunk in chunks
-            for offset in range(0, len(chunk), MAX_WRITE_BYTES)
-        )
-        with self._open_response("PUT", upload.get_path(), headers, parts, timeout_seconds) as response:
-            return cast(
-                "UploadResult", decode_response(self.url, response.status, self._read_body(response), UploadResult)
-            )
+    def _send_upload(
+        self,
+        path: str,
+        headers: dict[str, str],
+        body: object,
+        timeout_seconds: float,
+        get_sent_bytes: Callable[[], int] = lambda: 0,
+    ) -> UploadResult:
+        def send_request() -> UploadResult:
+            _stall_detector.set(StallDetector(timeout_seconds, self._ping_node, get_sent_bytes))
+            with self._open_response("PUT", path, headers, body, timeout_seconds) as response:
+                result = decode_response(self.url, response.status, self._read_body(response), UploadResult)
+                return cast("UploadResult", result)
+
+        timeout_seconds = min(timeout_seconds, INACTIVITY_TIMEOUT_SECONDS)
+        return contextvars.copy_context().run(send_request)
 
     @contextlib.contextmanager
     def get_segment(

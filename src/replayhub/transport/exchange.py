@@ -19,6 +19,7 @@ from replayhub.errors import (
 )
 from replayhub.store.volume import Chunk
 from replayhub.transport.body_reader import BodyReader
+from replayhub.transport.local_body import connect_to_sender, read_local_body
 from replayhub.transport.messages.base import (
     JSON_TYPE,
     MSGPACK_TYPE,
@@ -61,6 +62,19 @@ class Exchange:
             chunks = await self._body.read_batch(INACTIVITY_TIMEOUT_SECONDS)
             self.streamed_bytes += sum(map(len, chunks))
             yield chunks
+
+    @contextlib.asynccontextmanager
+    async def open_local_body(self, secret: str, size: int) -> AsyncIterator[AsyncIterator[list[Chunk]]]:
+        """Yield an alternative to `read_batches`, for a request with LOCAL_BODY_HEADER."""
+
+        async def count_batches() -> AsyncIterator[list[Chunk]]:
+            async for block in blocks:
+                self.streamed_bytes += len(block)
+                yield [block]
+
+        with connect_to_sender(secret, int(self.scope.server.rpartition(":")[2])) as connection:
+            async with contextlib.aclosing(read_local_body(connection, size)) as blocks:
+                yield count_batches()
 
     def get_declared_size(self) -> int:
         return 0 if math.isinf(self._body.unread_bytes) else int(self._body.unread_bytes)

@@ -22,6 +22,7 @@ POLL_SECONDS = 0.25
 class StallDetector:
     timeout_seconds: float
     ping_node: Callable[[], bool]  # Returns whether the node answers on another connection.
+    get_sent_bytes: Callable[[], int] = lambda: 0  # Of a body that travels on another socket.
 
     def run_operation(self, connection: socket.socket, operation: Callable[[], T]) -> T:
         """Repeat a read or write of `connection` until it completes.
@@ -31,14 +32,14 @@ class StallDetector:
         """
         connection.settimeout(POLL_SECONDS)  # urllib3 sets it again for each request and response.
         progress_time = response_time = time.monotonic()
-        previous_queue_size = None
+        previous_progress = None
         while True:
             try:
                 return operation()
             except TimeoutError:
                 queue_size = fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4))  # The unacknowledged bytes.
-                if queue_size != previous_queue_size:
-                    previous_queue_size = queue_size
+                if (progress := (queue_size, self.get_sent_bytes())) != previous_progress:
+                    previous_progress = progress
                     progress_time = response_time = time.monotonic()
                 elif time.monotonic() - progress_time >= INACTIVITY_TIMEOUT_SECONDS:
                     raise
