@@ -18,6 +18,7 @@ from replayhub.store.volume import Chunk, TemporaryFile, Volume
 
 MAX_BATCH_SECONDS = 0.05  # On a slow link, followers do not wait for a full block.
 MAX_AWAITED_BYTES = 4 * 1024 * 1024  # A longer range starts before all of it has arrived.
+RETENTION_FACTOR = 3  # A single transfer then keeps 48 MiB.
 MAX_INLINE_HASH_BYTES = 256 * 1024  # Hashing a smaller file takes less time than a thread switch.
 
 
@@ -46,7 +47,13 @@ class IncomingSegment:
         self._run_blocking = run_blocking
         self._file = file
         self._verifier = verifier
-        self._writer = BlockWriter(file, self.size, run_blocking, get_block_allowance)
+        self._writer = BlockWriter(
+            file,
+            self.size,
+            run_blocking,
+            lambda: get_block_allowance() * (RETENTION_FACTOR if self._is_retained else 1),
+        )
+        self._is_retained = False
         self._batch: list[memoryview] = []  # Received, and not in a block yet.
         self._batch_offset = 0
         self._batch_deadline = -math.inf
@@ -62,10 +69,22 @@ class IncomingSegment:
 
     def close(self) -> None:
         self._is_closed = True
-        self._writer.release_blocks()
+        if not self._is_retained:
+            self._writer.release_blocks()
         if self._writer.has_failed:
             self._readable_bytes = 0  # The file has a hole.
         self._progress.notify()
+
+    @contextlib.contextmanager
+    def retain_blocks(self) -> Iterator[None]:
+        """Keep more bytes in memory, also after `close`, for one follower that is slower than the transfer."""
+        self._is_retained = True
+        try:
+            yield
+        finally:
+            self._is_retained = False
+            if self._is_closed:
+                self._writer.release_blocks()
 
     def record_etag(self, header: str) -> None:
         """Followers then need not wait for the preamble. A value that a proxy has altered is ignored."""

@@ -12,6 +12,8 @@ T = TypeVar("T")
 
 COMPRESSION_LEVEL = 1  # Levels 2 and 3 shrink replay data no further. See journal/compression.md.
 WINDOW_LOG = 27  # 128 MiB, the most that the `zstd` tool accepts by default. A smaller segment needs only its size.
+COMPRESSION_THREAD_COUNT = 2  # The long-range search is serial, and takes half of the time.
+JOB_BYTES = 2 * 1024 * 1024
 MAX_IDLE_CONTEXT_COUNT = 2
 RELEASE_INTERVAL_SECONDS = 30.0
 
@@ -35,15 +37,15 @@ class ContextPool(Generic[T]):
             self._idle_contexts.popleft()
 
 
-def create_compressor() -> zstandard.ZstdCompressor:
+def create_compressor(thread_count: int = 0) -> zstandard.ZstdCompressor:
     """Long-range mode finds `observation` again in `next_observation`, tens of megabytes away."""
     parameters = zstandard.ZstdCompressionParameters.from_level(
-        COMPRESSION_LEVEL, window_log=WINDOW_LOG, enable_ldm=True
+        COMPRESSION_LEVEL, window_log=WINDOW_LOG, enable_ldm=True, threads=thread_count, job_size=JOB_BYTES
     )
     return zstandard.ZstdCompressor(compression_params=parameters)
 
 
-COMPRESSORS = ContextPool(create_compressor)
+COMPRESSORS = ContextPool(lambda: create_compressor(COMPRESSION_THREAD_COUNT))
 DECOMPRESSORS = ContextPool(lambda: zstandard.ZstdDecompressor(max_window_size=1 << WINDOW_LOG))
 
 

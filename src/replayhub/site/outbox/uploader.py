@@ -196,9 +196,10 @@ class Uploader:
         self._arriving_ids.add(upload.id)
         arrival = asyncio.create_task(self._record_arrival_end(incoming))
         try:
-            await incoming.wait_until_readable(0)
-            with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
-                await self._save_segment(upload, follow_chunks, incoming)
+            with incoming.retain_blocks():
+                await incoming.wait_until_readable(0)
+                with incoming.open_follower(UPLOAD_CHUNK_BYTES) as follow_chunks:
+                    await self._save_segment(upload, follow_chunks, incoming)
             # P1: "saved" rests on the two hubs' own hashes and syncs, so it may precede the sync of the outbox file.
             await incoming.wait_until_closed()
             await self._outbox.complete_entry(upload.id, "saved")
@@ -241,15 +242,24 @@ class Uploader:
             await self._egress.log.record_upload(upload, read_chunks, link.name)
             before_attempt()
 
-        start_time, uploader = get_time(), self._node.range_uploader
-        async with (
-            contextlib.nullcontext((upload.size, read_chunks))
-            if upload.is_incompressible
-            else open_stored_file(self._node.durable_files, upload.id, upload.size, read_chunks)
-        ) as (size, read_stored_file):
+        async def record_first_attempt() -> None:
+            """Within a range's timeout, a slow disk would look like a silent hub."""
             suspects = uploader.list_suspects()
             if link := min(self._list_hubs(), key=lambda link: link.name in suspects, default=None):
-                await record_attempt(link)  # Within a range's timeout, a slow disk would look like a silent hub.
+                await record_attempt(link)
+
+        async def compress_segment() -> None:
+            nonlocal size, read_stored_file
+            stored_file = open_stored_file(self._node.durable_files, upload.id, upload.size, read_chunks)
+            size, read_stored_file = await stack.enter_async_context(stored_file)
+
+        start_time, uploader = get_time(), self._node.range_uploader
+        size, read_stored_file = upload.size, read_chunks
+        async with contextlib.AsyncExitStack() as stack:
+            if upload.is_incompressible:
+                await record_first_attempt()
+            else:
+                await gather_all(record_first_attempt(), compress_segment())
             upload_time = get_time()
             stored_upload = msgspec.structs.replace(upload, size=size)
             incoming = incoming if size == upload.size else None
