@@ -80,7 +80,7 @@ class LocalBodySender:
             self._connection = connection
             connection.settimeout(None)
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, BLOCK_BYTES)
-            for view in map(memoryview, self._chunks):
+            for view in (memoryview(chunk) for chunk in self._chunks):
                 for offset in range(0, len(view), BLOCK_BYTES):
                     if self._is_stopped:
                         return

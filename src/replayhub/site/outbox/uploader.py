@@ -237,6 +237,8 @@ class Uploader:
     ) -> SaveTimings:
         """Compress a segment once, for all hubs, and upload its stored file. `read_chunks` may follow `incoming`."""
 
+        size, read_stored_file = upload.size, read_chunks
+
         async def record_attempt(link: HubLink) -> None:
             before_attempt()  # The log must not list a segment that a discard has reported as unsent.
             await self._egress.log.record_upload(upload, read_chunks, link.name)
@@ -254,7 +256,6 @@ class Uploader:
             size, read_stored_file = await stack.enter_async_context(stored_file)
 
         start_time, uploader = get_time(), self._node.range_uploader
-        size, read_stored_file = upload.size, read_chunks
         async with contextlib.AsyncExitStack() as stack:
             if upload.is_incompressible:
                 await record_first_attempt()
