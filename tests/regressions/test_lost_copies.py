@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from replayhub.errors import SegmentPrunedError
+from replayhub.hub.replication.delegated_add import AddDelegation
 from replayhub.node.placement import Placement
 from tests.harness.scripted_world import list_segment_ids, run_script
 
@@ -92,7 +93,7 @@ def test_concurrent_evictions_leave_two_copies(seed):
 
 
 @pytest.mark.parametrize(("expected_status", "expected_copy_count"), [("saved", 2), ("pruned", 0)])
-def test_upload_paused_before_its_add_is_saved_only_with_two_copies(expected_status, expected_copy_count):
+def test_upload_paused_before_its_add_is_saved_only_with_two_copies(monkeypatch, expected_status, expected_copy_count):
     """Garage's garbage collection raced with a new reference to a block, and deleted it (its bug 39).
 
     https://github.com/deuxfleurs-org/garage/blob/d6ae3c21/doc/book/design/internals.md
@@ -102,6 +103,7 @@ def test_upload_paused_before_its_add_is_saved_only_with_two_copies(expected_sta
         upload = world.create_upload(0)
         hub = find_non_home_hub(world, upload.id)
         paused, resumed, publish_add = asyncio.Event(), asyncio.Event(), hub.node.author.publish_add
+        monkeypatch.setattr(AddDelegation, "send_request", lambda *_: None)  # As if the request were lost.
 
         async def pause_first_add(*arguments):
             if not paused.is_set():

@@ -19,7 +19,7 @@ import urllib3
 from replayhub.errors import ConfigurationError, NotFoundError, ReplayHubError, UnreachableError
 from replayhub.store.volume import Chunk
 from replayhub.transport.kit import Kit
-from replayhub.transport.local_body import LOCAL_BODY_HEADER, MIN_LOCAL_BODY_BYTES, LocalBodySender
+from replayhub.transport.local_body import LOCAL_BODY_HEADER, MIN_LOCAL_BODY_BYTES, LocalBodySender, has_marker
 from replayhub.transport.messages.base import (
     MSGPACK_TYPE,
     SEGMENTS_PATH,
@@ -60,8 +60,6 @@ _SOCKET_OPTIONS = (
 
 # Set during an upload. urllib3 has no other way to pass a value to the socket of one request.
 _stall_detector = contextvars.ContextVar[StallDetector | None]("stall_detector", default=None)
-
-_remote_urls: set[str] = set()  # Of the sites that could not connect to a Unix socket of this process.
 
 
 class _TlsSocket(ssl.SSLSocket):
@@ -138,14 +136,12 @@ class BlockingChannel:
     ) -> UploadResult:
         """`timeout_seconds` limits the time without progress at a node that does not answer, not the whole upload."""
         is_large_publication = self.kit.role == "agent" and upload.size >= MIN_LOCAL_BODY_BYTES
-        if is_large_publication and isinstance(chunks, Sequence) and self.url not in _remote_urls:
-            sender = LocalBodySender(chunks, urllib.parse.urlsplit(self.url).port or HTTPS_PORT)
+        port = urllib.parse.urlsplit(self.url).port or HTTPS_PORT
+        if is_large_publication and isinstance(chunks, Sequence) and has_marker(port):
+            sender = LocalBodySender(chunks, port)
             path, headers = f"{upload.get_path()}&size={upload.size}", {LOCAL_BODY_HEADER: sender.secret}
-            try:
-                with sender.serve_body():
-                    return self._send_upload(path, headers, b"", timeout_seconds, lambda: sender.sent_bytes)
-            except NotFoundError:
-                _remote_urls.add(self.url)
+            with contextlib.suppress(NotFoundError), sender.serve_body():
+                return self._send_upload(path, headers, b"", timeout_seconds, lambda: sender.sent_bytes)
         parts = (
             memoryview(chunk)[offset : offset + MAX_WRITE_BYTES]
             for chunk in chunks

@@ -40,6 +40,25 @@ def _derive_address(secret: str, port: int) -> str:
     return f"\0replayhub body {port} {blake3(_derive_proof(secret)).hexdigest(16)}"
 
 
+def _get_marker_address(port: int) -> str:
+    return f"\0replayhub marker {port}"
+
+
+def create_marker(port: int) -> socket.socket:
+    """Return a socket that tells agents that a node of their host uses `port`. It is only a hint, and is never read."""
+    marker = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    with contextlib.suppress(OSError):  # Another node has this port on another address.
+        marker.bind(_get_marker_address(port))
+    return marker
+
+
+def has_marker(port: int) -> bool:
+    with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as probe:
+        probe.connect(_get_marker_address(port))
+        return True
+    return False
+
+
 def _shut_down(connection: socket.socket) -> None:
     """Unlike `close`, this wakes a thread that is blocked on `connection`."""
     with contextlib.suppress(OSError):
@@ -65,7 +84,7 @@ class LocalBodySender:
                 listener.bind(self._address)
                 listener.listen()
                 stack.callback(self._stop_sending, listener)
-                threading.Thread(target=self._send_body, args=(listener,), daemon=True).start()
+                threading.Thread(target=self._send_body, args=(listener,), name="local-body", daemon=True).start()
             except (OSError, RuntimeError) as error:
                 raise NotFoundError(f"Cannot offer the body on a Unix socket: {error}.") from error
             yield

@@ -24,6 +24,7 @@ from replayhub.errors import ConfigurationError, LimitExceededError
 from replayhub.transport.application import Application
 from replayhub.transport.connection_limits import MAX_CONNECTION_COUNT
 from replayhub.transport.descriptors import list_descriptors
+from replayhub.transport.local_body import create_marker
 
 IDLE_CONNECTION_MILLISECONDS = 600_000
 UNREAD_RESPONSE_MILLISECONDS = 60_000
@@ -82,6 +83,7 @@ class Endpoint:
         self._key_path = key_path
         self.certificate_pem = self._load_certificate()
         self._port_lock = socket.socket(socket.AF_UNIX)
+        self._marker = create_marker(port)
         try:
             family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
             self._family, self._address = family, address
@@ -94,6 +96,7 @@ class Endpoint:
 
     def close(self) -> None:
         self._port_lock.close()
+        self._marker.close()
 
     @contextlib.asynccontextmanager
     async def serve(self, application: Application, thread_count: int) -> AsyncIterator[None]:
