@@ -17,8 +17,8 @@ from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.node.links import HubLink
 from replayhub.segment.header import SegmentHeader
-from replayhub.transport.messages.base import Empty, Upload
-from replayhub.transport.messages.replication import CreateAdd
+from replayhub.transport.messages.base import Upload
+from replayhub.transport.messages.replication import CreateAdd, CreatedAdd
 from replayhub.transport.service import Principal
 
 COPY_WAIT_SECONDS = 10.0  # For the second copy, from the end of the first.
@@ -51,16 +51,14 @@ class AddDelegation:
 
     async def _request_add(self, link: HubLink) -> None:
         with contextlib.suppress(ReplayHubError):
-            await link.channel.call(CreateAdd(self._upload), 2 * COPY_WAIT_SECONDS)
-            await self._catalog.changed.wait_until(self._is_known)
-
-    def _is_known(self) -> bool:
-        known = self._catalog.look_up([self._upload.id])
-        return bool(known.adds or known.prunes)
+            dot = (await link.channel.call(CreateAdd(self._upload), 2 * COPY_WAIT_SECONDS)).dot
+            await self._catalog.changed.wait_until(
+                lambda: self._catalog.is_in_effect(dot) if dot else self._catalog.get_add(self._upload.id)
+            )
 
     async def wait_for_add(self, second_hub_name: str) -> None:
-        """Return once the segment is listed or pruned, or `second_hub_name` is not expected to list it soon."""
-        if self._link and self._link.name == second_hub_name and not self._is_known():
+        """Return once the segment is listed, or `second_hub_name` is not expected to list it soon."""
+        if self._link and self._link.name == second_hub_name:
             await asyncio.wait(self._tasks, timeout=ADD_WAIT_SECONDS + 2 * self._link.round_trip_seconds)
 
 
@@ -80,12 +78,11 @@ class DelegatedAddWriter:
             del self._headers[next(iter(self._headers))]
         self._changed.notify()
 
-    async def handle_create_add(self, _principal: Principal, request: CreateAdd) -> Empty:
+    async def handle_create_add(self, _principal: Principal, request: CreateAdd) -> CreatedAdd:
         upload = request.upload
         key = upload.id, upload.size
         await self._changed.wait_until(lambda: key in self._headers, COPY_WAIT_SECONDS)
         # The header may be from an earlier upload, whose copy has been evicted or found damaged since.
         if (header := self._headers.pop(key, None)) is None or not self._replicas.list_held([upload.id]):
             raise UnavailableError(f"This hub has stored no second copy of {upload.id} with {upload.size} bytes.")
-        await self._author.append_add(upload, header)
-        return Empty()
+        return CreatedAdd(await self._author.append_add(upload, header))

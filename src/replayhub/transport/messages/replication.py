@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from replayhub.catalog.records import Add
+from replayhub.catalog.records import Add, Dot
 from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import (
     MAX_BATCH_ID_COUNT,
@@ -92,7 +92,11 @@ class ReportCorruption(Request[Empty]):
     id: SegmentId
 
 
-class CreateAdd(Request[Empty]):
+class CreatedAdd(msgspec.Struct):
+    dot: Dot | None  # None if the segment was listed already.
+
+
+class CreateAdd(Request[CreatedAdd]):
     """States that the sender has stored `upload`. The receiver appends its add once it has the second copy (R4)."""
 
     upload: Upload
