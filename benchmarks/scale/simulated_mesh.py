@@ -16,6 +16,7 @@ import numpy as np
 
 from replayhub.concurrency import get_time
 from replayhub.hub.hub import Hub, HubOptions
+from replayhub.hub.replication.delegated_add import AddDelegation
 from replayhub.node.environment import Environment
 from replayhub.transport.messages.base import Request
 from replayhub.transport.messages.sync import Sync
@@ -55,7 +56,8 @@ async def measure_delay_after_death(world: ScriptedWorld, origin: Machine, peer:
         return await append_records(*arguments)
 
     origin.node.catalog.append_records = cut_links
-    segment_id = await _save_segment(world, origin)
+    with patch.object(AddDelegation, "send_request"):  # So `origin` creates the add.
+        segment_id = await _save_segment(world, origin)
     world.partition_machines([origin])
     seconds = await _time_listing(world, segment_id)
     del origin.node.catalog.append_records

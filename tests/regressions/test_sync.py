@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from replayhub.errors import UnreachableError
+from replayhub.hub.replication.delegated_add import AddDelegation
 from replayhub.transport.messages.sync import GetRangeHashes, GetRecords
 from tests.harness.scripted_world import list_segment_ids, run_script
 
@@ -74,7 +75,7 @@ def test_interrupted_sync_fetches_the_remaining_records(monkeypatch, fault, batc
     run_script(run_scenario)
 
 
-def test_restored_hub_does_not_reuse_a_dot():
+def test_restored_hub_does_not_reuse_a_dot(monkeypatch):
     """A Riak replica that had lost state counted from an old value, so its peers dropped a new write as seen.
 
     https://github.com/basho/riak_kv/issues/679
@@ -99,6 +100,7 @@ def test_restored_hub_does_not_reuse_a_dot():
             [first_dot], [second_dot] = list_dots(machine, first.id), list_dots(machine, second.id)
             assert first_dot.stream != second_dot.stream
 
+    monkeypatch.setattr(AddDelegation, "send_request", lambda *_: None)  # So the restored hub creates both adds.
     run_script(run_scenario)
 
 

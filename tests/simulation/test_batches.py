@@ -132,6 +132,7 @@ def test_long_response_takes_a_turn_and_refuses_the_members_beyond_its_limit(mon
 def test_peer_gets_only_local_files_and_an_operator_none():
     async def script(world):
         segment_ids, (peer, hub, _) = await save_without_prefetch(world, 12), world.hubs
+        await asyncio.sleep(10)  # No replica moves during the read.
         response = await read_batch(world, hub, segment_ids, peer.name)
         assert set(response.files) == set(hub.disk.durable.names) != set(segment_ids)
         with pytest.raises(PermissionDeniedError):

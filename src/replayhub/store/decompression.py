@@ -2,11 +2,11 @@
 
 import contextlib
 import functools
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 
 import zstandard
 
-from replayhub.concurrency import BlockingRunner, gather_all
+from replayhub.concurrency import BlockingRunner
 from replayhub.errors import InvalidSegmentError
 from replayhub.segment.header import SegmentHeader
 from replayhub.segment.stored_file import CHECKSUM_START, MAGIC
@@ -15,12 +15,18 @@ from replayhub.store.blocks import BLOCK_BYTES
 from replayhub.store.volume import Chunk
 from replayhub.store.zstd_contexts import DECOMPRESSORS, WINDOW_LOG
 
+VERIFIED_CHUNK_BYTES = 512 * 1024  # It is hashed while it is in the CPU's cache.
+MAX_CHUNKS_PER_CALL = 128  # Bounds the time of a thread call, which a cancellation must await.
 
-class _ChunkSource:
-    """A non-blocking file from which zstandard reads. Only its reader interface bounds the output of a call."""
 
-    def __init__(self) -> None:
+class _StreamDecoder:
+    """It is also the non-blocking file from which zstandard reads. Only that interface bounds the output of a call."""
+
+    def __init__(self, decompressor: zstandard.ZstdDecompressor, segment_size: int) -> None:
         self.next_chunk: Chunk | None = None  # An empty chunk ends the file.
+        self._reader = decompressor.stream_reader(self, read_across_frames=True)  # type: ignore[arg-type]
+        self._segment_size = segment_size
+        self._decoded_bytes = 0
 
     def read(self, _size: int) -> Chunk:
         if (chunk := self.next_chunk) is None:
@@ -28,28 +34,46 @@ class _ChunkSource:
         self.next_chunk = None
         return chunk
 
+    def decode_chunk(self, max_bytes: int) -> bytes:
+        """Block to return the next bytes, or none at the end. Raise BlockingIOError if `next_chunk` must be set."""
+        try:
+            decoded = self._reader.read1(max_bytes)
+        except zstandard.ZstdError as error:
+            raise InvalidSegmentError(f"The compressed file cannot be decoded: {error}.") from error
+        self._decoded_bytes += len(decoded)
+        if self._decoded_bytes > self._segment_size or (not decoded and self._decoded_bytes < self._segment_size):
+            raise InvalidSegmentError(
+                f"The compressed file does not decode to its declared {self._segment_size} bytes."
+            )
+        return decoded
 
-async def decompress_chunks(
-    chunks: AsyncIterator[Chunk], segment_size: int, run_blocking: BlockingRunner
+
+async def _run_decoder(
+    decode: Callable[[_StreamDecoder], Chunk],
+    chunks: AsyncIterator[Chunk],
+    segment_size: int,
+    run_blocking: BlockingRunner,
 ) -> AsyncGenerator[Chunk, None]:
-    """Yield the decoded bytes of a whole compressed file, or raise InvalidSegmentError. The caller verifies them."""
-    source, decoded_bytes = _ChunkSource(), 0
+    """Yield the results of `decode` until one is empty, and supply it with `chunks`."""
     with DECOMPRESSORS.acquire_context() as decompressor:
-        reader = decompressor.stream_reader(source, read_across_frames=True)  # type: ignore[arg-type]
+        decoder = _StreamDecoder(decompressor, segment_size)
+        decoder.next_chunk = await _read_nonempty_chunk(chunks)
         while True:
             try:
-                decoded = await run_blocking(functools.partial(reader.read1, BLOCK_BYTES))
+                decoded = await run_blocking(functools.partial(decode, decoder))
             except BlockingIOError:
-                source.next_chunk = await _read_nonempty_chunk(chunks)
+                decoder.next_chunk = await _read_nonempty_chunk(chunks)
                 continue
-            except zstandard.ZstdError as error:
-                raise InvalidSegmentError(f"The compressed file cannot be decoded: {error}.") from error
-            decoded_bytes += len(decoded)
-            if decoded_bytes > segment_size or (not decoded and decoded_bytes < segment_size):
-                raise InvalidSegmentError(f"The compressed file does not decode to its declared {segment_size} bytes.")
             if not decoded:
                 return
             yield decoded
+
+
+def decompress_chunks(
+    chunks: AsyncIterator[Chunk], segment_size: int, run_blocking: BlockingRunner
+) -> AsyncGenerator[Chunk, None]:
+    """Yield the decoded bytes of a whole compressed file, or raise InvalidSegmentError. The caller verifies them."""
+    return _run_decoder(lambda decoder: decoder.decode_chunk(BLOCK_BYTES), chunks, segment_size, run_blocking)
 
 
 def decompress_bytes(stored_file: bytes, max_bytes: int) -> bytes:
@@ -96,10 +120,17 @@ async def verify_decompressed(
 ) -> None:
     """Raise InvalidSegmentError unless a compressed file decodes to `segment_id`, with its preamble's `header`."""
     verifier = SegmentVerifier(segment_id, header.size)
-    async with contextlib.aclosing(decompress_chunks(chunks, header.size, run_blocking)) as decoded_chunks:
-        chunk = await anext(decoded_chunks, None)
-        while chunk is not None:  # One thread hashes a chunk while another decodes the next.
-            hashing = run_blocking(functools.partial(verifier.update, chunk))
-            _, chunk = await gather_all(hashing, anext(decoded_chunks, None))
+
+    def hash_available(decoder: _StreamDecoder) -> Chunk:
+        """One thread call takes all bytes that have arrived: each call costs several iterations of the event loop."""
+        for _ in range(MAX_CHUNKS_PER_CALL):
+            if not (decoded := decoder.decode_chunk(VERIFIED_CHUNK_BYTES)):
+                break
+            verifier.update(decoded)
+        return decoded
+
+    async with contextlib.aclosing(_run_decoder(hash_available, chunks, header.size, run_blocking)) as steps:
+        async for _ in steps:
+            pass
     if verifier.finish() != header:  # The schemas have checked only the preamble's copy.
         raise InvalidSegmentError(f"The header in the preamble of {segment_id} differs from that of the segment.")
