@@ -20,6 +20,7 @@ from replayhub.node.audit import CatalogAuditor
 from replayhub.node.bulk_load import complete_bulk_load
 from replayhub.node.clock import NetworkClock
 from replayhub.node.disk_identity import DiskIdentity
+from replayhub.node.download_state import open_arriving_source
 from replayhub.node.drain_seal import DrainSeal
 from replayhub.node.environment import Environment
 from replayhub.node.fetcher import SegmentFetcher
@@ -212,8 +213,8 @@ class Node(abc.ABC):
             with self.cache.pin(segment_id):
                 if may_follow and (incoming := await self.fetcher.join_download(segment_id)):
                     self.catalog.check_not_pruned(segment_id)
-                    with incoming.open_range_follower() as (follow_chunks, locate_range, prepare_range):
-                        yield SegmentSource(incoming.size, follow_chunks, incoming.etag, locate_range, prepare_range)
+                    with open_arriving_source(incoming) as source:
+                        yield source
                     return
                 if may_fetch:
                     await self.fetcher.fetch_segment(segment_id)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 
 from replayhub.concurrency import Signal
@@ -14,8 +14,16 @@ from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
 from replayhub.transfer.events import Priority, Version
+from replayhub.transport.service import SegmentSource
 
 Step = tuple[events.Instruction, list[Chunk]] | Exception
+
+
+@contextlib.contextmanager
+def open_arriving_source(incoming: IncomingSegment) -> Iterator[SegmentSource]:
+    """R7: these bytes are not verified yet. The requester hashes the whole file before anything can read it."""
+    with incoming.open_range_follower() as (follow_chunks, locate_range, prepare_range):
+        yield SegmentSource(incoming.size, follow_chunks, incoming.etag, locate_range, prepare_range)
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.transfer.cache_fill import CacheFiller
 from replayhub.hub.transfer.open_files import OpenFiles
 from replayhub.node.base import Node
+from replayhub.node.download_state import open_arriving_source
 from replayhub.node.segment_sources import forward_ranges, open_segment_source
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.send_scheduler import SendScheduler, refuse_when_late
@@ -35,7 +36,7 @@ class SegmentReads:
         self, principal: Principal, segment_id: str, request: ReadRequest
     ) -> AsyncIterator[SegmentSource]:
         is_peer = principal.role == "hub"  # R18: a peer gets only local bytes, so no request travels in a cycle.
-        if segment_id not in self.open_files:
+        if segment_id not in self.open_files and not self._node.fetcher.find_download(segment_id):
             await self._replicas.detect_missing_file(segment_id)
         is_range = request.range_time is not None
         pool = self._range_pool if is_range else self._download_pool
@@ -44,7 +45,7 @@ class SegmentReads:
         async with contextlib.AsyncExitStack() as slot, self._node.verify_on_disk_error(segment_id):
             async with refuse_when_late(request):
                 await slot.enter_async_context(pool.admit(principal.name))
-            if is_range and (source := slot.enter_context(self.open_files.borrow_source(segment_id))):
+            if is_range and (source := self._open_without_wait(principal, segment_id, slot)):
                 yield self._scheduler.schedule_response(principal, request, source)
                 return
             if request.range_time is not None and self.cache_filler.is_uncacheable(segment_id):
@@ -64,6 +65,16 @@ class SegmentReads:
                 )
             async with opening as source:
                 yield self._scheduler.schedule_response(principal, request, source)
+
+    def _open_without_wait(
+        self, principal: Principal, segment_id: str, stack: contextlib.AsyncExitStack
+    ) -> SegmentSource | None:
+        """Most ranges are of a file that is open or arriving, and need few of the catalog's queries."""
+        download = self._node.fetcher.find_download(segment_id) if principal.role == "site" else None
+        if download and (incoming := download.incoming) and incoming.etag:
+            self._node.catalog.check_not_pruned(segment_id)  # R8
+            return stack.enter_context(open_arriving_source(incoming))
+        return stack.enter_context(self.open_files.borrow_source(segment_id))
 
     def find_held_ids(self, segment_ids: Iterable[str]) -> set[str]:
         return {row.id for row in self._replicas.index.get_replicas(segment_ids) if row.state == ReplicaState.HELD}

@@ -7,7 +7,7 @@ from typing import NoReturn
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.records import Add
 from replayhub.errors import NotFoundError
-from replayhub.node.download_state import SegmentDownload
+from replayhub.node.download_state import SegmentDownload, open_arriving_source
 from replayhub.node.environment import Environment
 from replayhub.node.fetcher import SegmentFetcher
 from replayhub.segment.stored_file import PREAMBLE_FIELD_BYTES, decode_preamble
@@ -70,11 +70,9 @@ class StoredFiles:
             await download.changed.wait_until(
                 lambda: download.incoming or download is not self._fetcher.find_download(segment_id)
             )
-            # R7: these bytes are not verified yet. The requester hashes the whole file before anything can read it.
             if download.incoming and download.incoming.etag:
-                incoming = download.incoming
-                with incoming.open_range_follower() as (follow_chunks, locate_range, prepare_range):
-                    yield SegmentSource(incoming.size, follow_chunks, incoming.etag, locate_range, prepare_range)
+                with open_arriving_source(download.incoming) as source:
+                    yield source
                 return
         if not (file := self._cache.is_ready(segment_id) and self._cache.files.open_servable_file(segment_id)):
             raise NotFoundError(f"The relay does not hold the stored file of segment {segment_id}.")
