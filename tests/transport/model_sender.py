@@ -47,11 +47,13 @@ async def read_chunks(start, stop):
 
 class ModelSender:
     def __init__(self, link_rate, rate_limit=math.inf):
-        self.scheduler = SendScheduler(rate_limit)
+        self.scheduler = SendScheduler(rate_limit, lambda: self.upload_bytes)
         self.link_rate = link_rate
         self.sent_bytes = Counter()
         self.backlog_seconds = []  # At each tick: how long the link needs for the bytes in the sockets.
         self.probe_count = 0
+        self.probe_delays = []  # The queue of the link, as each probe found it.
+        self.upload_bytes = 0
         self._queue_seconds = 0.0
         self._connections = {}
         self.tasks = [asyncio.create_task(self.scheduler.grant_turns()), asyncio.create_task(self._transmit_bytes())]
@@ -104,6 +106,18 @@ class ModelSender:
 
         self.tasks += [asyncio.create_task(request_forever(client)) for client in list(clients) * request_count]
 
+    def start_second_copies(self, request_count, round_trip_seconds):
+        """Keep `request_count` ranges on their way to a peer. They wait for no turn."""
+
+        async def upload_forever():
+            self._connections[connection := Connection("peer", math.inf, round_trip_seconds)] = None
+            while True:
+                connection.unsent_bytes += RANGE_BYTES
+                await connection.wait_for_acknowledgement(connection.acknowledged_bytes + RANGE_BYTES)
+
+        self.upload_bytes = request_count * RANGE_BYTES
+        self.tasks += [asyncio.create_task(upload_forever()) for _ in range(request_count)]
+
     def start_controller(self, round_trip_seconds=0.01, **options):
         """Return the peers. One whose `actual_seconds` is None refuses connections."""
 
@@ -112,6 +126,7 @@ class ModelSender:
                 self.probe_count += 1
                 if peer.actual_seconds is None:
                     raise UnreachableError("Connection refused.")
+                self.probe_delays.append(self._queue_seconds)
                 await asyncio.sleep(peer.actual_seconds + self._queue_seconds)
 
             peer = SimpleNamespace(name=name, channel=SimpleNamespace(call=call))
@@ -127,5 +142,6 @@ class ModelSender:
         await asyncio.sleep(warm_up_seconds)
         self.sent_bytes.clear()
         self.backlog_seconds.clear()
+        self.probe_delays.clear()
         await asyncio.sleep(seconds)
         return self.sent_bytes.total() / seconds

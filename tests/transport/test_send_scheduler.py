@@ -124,6 +124,41 @@ async def test_link_is_full_from_the_first_second_and_its_queue_is_short(link_ra
         assert max(sender.backlog_seconds) < 0.1 + 2 * RANGE_BYTES / sender.link_rate
 
 
+SW2 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SW2: the window holds 20 ms beyond a round trip")
+
+
+@pytest.mark.parametrize(
+    ("link_rates", "round_trip_seconds"),
+    [
+        ((600e6, 125e6), 0.001),
+        pytest.param((600e6, 125e6), 0.06, marks=SW2),
+        ((12e6, 125e6), 0.001),
+        ((12e6, 125e6), 0.06),
+    ],
+)
+@run_simulated
+async def test_streams_follow_the_link_and_keep_its_queue_short(link_rates, round_trip_seconds):
+    sender = ModelSender(link_rates[0])
+    sender.start_controller(round_trip_seconds)
+    sender.start_clients("abcdefgh", 2, round_trip_seconds=round_trip_seconds, size=40_000_000, is_range=False)
+    for sender.link_rate in link_rates:
+        assert await sender.measure_rate(4, warm_up_seconds=12) == pytest.approx(sender.link_rate, rel=0.1)
+        assert max(sender.probe_delays) < max(0.02, 5e6 / sender.link_rate)
+
+
+@pytest.mark.parametrize("start_seconds", [0, 5, 16, 32, 33])
+@run_simulated
+async def test_queue_is_short_again_after_the_link_has_slowed_down(start_seconds):
+    await asyncio.sleep(start_seconds)
+    sender = ModelSender(600e6)
+    sender.start_controller(0.06)
+    sender.start_clients("abcdefgh", round_trip_seconds=0.06)
+    await asyncio.sleep(16)
+    sender.link_rate = 125e6
+    await sender.measure_rate(4, warm_up_seconds=12)
+    assert max(sender.probe_delays) < 5e6 / sender.link_rate
+
+
 @pytest.mark.parametrize("max_rate", [0, 100e3, 2e6])
 @run_simulated
 async def test_slow_or_stalled_clients_leave_the_link_to_the_others(max_rate):
@@ -198,6 +233,19 @@ async def test_upload_finds_a_queue_of_about_a_round_trip_and_an_endless_one_doe
     with sender.scheduler.prioritize_upload():
         assert await sender.measure_rate(5, warm_up_seconds=2) > 0.95 * HUB_RATE
     assert statistics.mean(sender.backlog_seconds) < 0.08
+
+
+@run_simulated
+async def test_second_copy_replaces_downloads_in_the_window_and_hardly_lengthens_the_queue():
+    sender = ModelSender(HUB_RATE)
+    sender.start_controller(0.06)
+    sender.start_clients(SITES, round_trip_seconds=0.06)
+    await sender.measure_rate(2, warm_up_seconds=2)
+    usual_seconds = statistics.mean(sender.backlog_seconds)
+    sender.start_second_copies(16 * 2**20 // RANGE_BYTES, round_trip_seconds=0.06)
+    assert await sender.measure_rate(5, warm_up_seconds=0.5) > 0.95 * HUB_RATE
+    assert statistics.mean(sender.backlog_seconds) < usual_seconds + 0.01
+    assert 0.3 < sender.sent_bytes["peer"] / sender.sent_bytes.total() < 0.5
 
 
 @run_simulated

@@ -133,7 +133,7 @@ class Hub(Node):
         self.membership = changes.Membership(
             self, self.author, self.replicas, self.sync, self.surveyor, self.catch_up, self.handle_get_status
         )
-        self.scheduler = SendScheduler()
+        self.scheduler = SendScheduler(count_upload_bytes=self.range_uploader.count_outstanding_bytes)
         disk_runners = (self.durable_files.incoming_runner, self.database.runner)
         self.upload_requests = UploadRequests(
             environment, self.catalog, self.authenticator, self.uploads, self.scheduler, self.start_task, disk_runners

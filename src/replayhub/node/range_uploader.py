@@ -103,6 +103,9 @@ class RangeUploader:
     def set_rate_limit(self, bytes_per_second: float) -> None:
         self.driver.planner.links[Direction.UPLOAD].rate_limit = bytes_per_second
 
+    def count_outstanding_bytes(self) -> int:
+        return self.driver.planner.links[Direction.UPLOAD].outstanding_bytes
+
     def list_suspects(self) -> list[str]:
         return self.driver.planner.list_suspects(Direction.UPLOAD)
 

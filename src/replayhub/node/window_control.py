@@ -48,7 +48,8 @@ class WindowController:
         self._deliveries: deque[tuple[float, float]] = deque(maxlen=AVERAGED_INTERVAL_COUNT)  # Bytes and seconds.
         self._rates: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
         self._last_delay_seconds = 0.0
-        self._short_queue_time = 0.0
+        self._long_queue_seconds = 0.0  # For how long each condition has held. Idle time does not count.
+        self._slow_seconds = 0.0
 
     async def adjust_window(self) -> None:
         """Wait until responses have a backlog, measure one interval, and set the window of the next."""
@@ -57,8 +58,8 @@ class WindowController:
         start_time, start_bytes, blocked_count = get_time(), scheduler.delivered_bytes, scheduler.blocked_count
         delay_seconds = await self._measure_queue_delay()
         await asyncio.sleep(start_time + PROBE_INTERVAL_SECONDS - get_time())
-        scheduler.measure_backlog()  # It updates `delivered_bytes`.
-        self._deliveries.append((scheduler.delivered_bytes - start_bytes, get_time() - start_time))
+        backlog_bytes, interval_seconds = scheduler.measure_backlog(), get_time() - start_time
+        self._deliveries.append((scheduler.delivered_bytes - start_bytes, interval_seconds))
         delivered_bytes, seconds = map(sum, zip(*self._deliveries, strict=True))
         rate = delivered_bytes / seconds
         # The farthest peer stands for a remote client.
@@ -67,12 +68,15 @@ class WindowController:
         # One late reply is jitter. A queue delays two in succession.
         queue_seconds, self._last_delay_seconds = min(delay_seconds, self._last_delay_seconds), delay_seconds
         window_bytes = scheduler.window_bytes
-        if queue_seconds <= self._min_queue_seconds + LONG_QUEUE_SECONDS:
-            self._short_queue_time = get_time()
-        if get_time() > self._short_queue_time + MAX_STALL_SECONDS:
+        is_long = queue_seconds > self._min_queue_seconds + LONG_QUEUE_SECONDS
+        self._long_queue_seconds = self._long_queue_seconds + interval_seconds if is_long else 0.0
+        is_queued = queue_seconds > target_seconds and backlog_bytes >= window_bytes / 2
+        is_slow = is_queued and MIN_SLOWDOWN_FACTOR * rate < max(self._rates, default=0)
+        self._slow_seconds = self._slow_seconds + interval_seconds if is_slow else 0.0
+        if self._slow_seconds > MAX_STALL_SECONDS:  # The link has become slower.
+            self._rates.clear()
+        if self._long_queue_seconds > MAX_STALL_SECONDS:
             window_bytes *= DECREASE_FACTOR * LONG_QUEUE_SECONDS / queue_seconds
-            if rate < max(self._rates, default=0) / MIN_SLOWDOWN_FACTOR:
-                self._rates.clear()
         elif queue_seconds > target_seconds:
             window_bytes *= DECREASE_FACTOR
         elif scheduler.blocked_count > blocked_count:  # An unused window does not grow.

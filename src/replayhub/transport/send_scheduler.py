@@ -30,9 +30,10 @@ INITIAL_WINDOW_BYTES = 16 * RANGE_BYTES  # 80 ms at 3.4 Gbit/s.
 MAX_WINDOW_BYTES = 128 * RANGE_BYTES
 # A client fills at most this part of the window, so a slow one leaves room. Beyond it, it yields to every other.
 MAX_CLIENT_FRACTION = 1 / 3
+MAX_UPLOAD_FRACTION = 1 / 2  # Of the window. Uploads to a frozen hub then leave room.
 STALL_SECONDS = 0.5  # A response counts with at most what it delivers in this time, because it uses no more link.
 GRACE_SECONDS = 0.05  # Until then, its rate is unknown.
-POLL_SECONDS = 0.004
+POLL_SECONDS = 0.008
 MAX_UNPOLLED_COUNT = 64
 MAX_BURST_SECONDS = 0.01
 TURNS_PER_ITERATION = 4  # Few, which keeps the event loop's iterations short for every other request.
@@ -88,15 +89,17 @@ class _Flow:
 class SendScheduler:
     """Run `grant_turns` in the background. `rate_limit`, in bytes per second, applies in addition to the window.
 
-    A `WindowController` adapts `window_bytes` to the link.
+    A `WindowController` adapts `window_bytes` to the link. The node's own uploads, such as second copies, wait for no
+    turn, but the bytes that `count_upload_bytes` reports take their room in the window.
     """
 
-    def __init__(self, rate_limit: float = math.inf) -> None:
+    def __init__(self, rate_limit: float = math.inf, count_upload_bytes: Callable[[], int] = lambda: 0) -> None:
         self.window_bytes: float = INITIAL_WINDOW_BYTES
         self.delivered_bytes = 0.0
         self.blocked_count = 0  # How often a turn has had to wait for the window.
         self.upload_count = 0
         self._rate_limit = rate_limit
+        self._count_upload_bytes = count_upload_bytes
         self._send_time = -math.inf  # The earliest time at which `rate_limit` allows a turn.
         self._flows: dict[tuple[str, float], _Flow] = {}
         self._refused_tags: dict[tuple[str, float], float] = {}  # The start tags of flows whose last turn was refused.
@@ -146,7 +149,7 @@ class SendScheduler:
 
     @contextlib.contextmanager
     def prioritize_upload(self) -> Iterator[None]:
-        """Uploads take no turns, and streams pause for them. A smaller window would not shorten them."""
+        """Streams pause for an upload to this node. A smaller window would not shorten it."""
         self.upload_count += 1
         self._upload_pause.start_pause()
         try:
@@ -177,7 +180,8 @@ class SendScheduler:
 
     def _count_backlog(self) -> float:
         limit_bytes = self._get_client_limit()
-        return sum(min(limit_bytes, byte_count) for byte_count in self._charged_bytes.values())
+        upload_bytes = min(MAX_UPLOAD_FRACTION * self.window_bytes, self._count_upload_bytes())
+        return upload_bytes + sum(min(limit_bytes, byte_count) for byte_count in self._charged_bytes.values())
 
     async def wait_for_backlog(self, byte_count: float) -> None:
         await self._granted.wait_until(

@@ -24,7 +24,6 @@ from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk
 from replayhub.store.compression import open_stored_file
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
-from replayhub.transfer.events import Direction
 from replayhub.transport.messages.agent import PublicationStatus
 from replayhub.transport.messages.base import Upload
 
@@ -81,7 +80,7 @@ class Uploader:
 
     def is_uploading(self) -> bool:
         """Return whether bytes are on their way. The wait for a commit leaves the link free."""
-        return self._node.range_uploader.driver.planner.links[Direction.UPLOAD].outstanding_bytes > 0
+        return self._node.range_uploader.count_outstanding_bytes() > 0
 
     def has_usable_hub(self) -> bool:
         return bool(self._list_hubs())
