@@ -41,6 +41,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     fast_site_fraction: float = 0.25
     has_bursts: bool = False  # Two bursts at about three times the rate. The busiest hub is killed in the second.
     down_hub_count: int = 0  # Killed when the load starts.
+    has_hub_loss: bool = False  # Without bursts, the busiest remaining hub is killed halfway through the timed load.
     returning_site_fraction: float = 0.0  # These sites are down for most of the load.
     warmup_seconds: float = 10
     duration_seconds: float = 60
@@ -91,6 +92,7 @@ PROFILES = {
         agent_count=750,
         segments_per_hour=15_000,
         down_hub_count=2,
+        has_hub_loss=True,
         timeout_seconds=120,
     ),
 }

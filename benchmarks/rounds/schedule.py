@@ -96,11 +96,14 @@ def draw_phases(workload: Workload, generator: random.Random) -> list[Phase]:
         first, second = (generator.uniform(-1, 1) / 30 + start for start in (4 / 15, 10 / 15))
         starts = {"steady": 0, "burst": first, "after_burst": first + generator.uniform(0.18, 0.22)}
         starts |= {"hub_loss": second, "after_loss": second + generator.uniform(0.18, 0.22)}
+    elif workload.has_hub_loss:
+        starts = {"steady": 0, "hub_loss": 0.4, "after_loss": 0.7}
     else:
         starts = {"steady": 0, "return": 0.8} if workload.returning_site_fraction else {"steady": 0}
     times = [workload.warmup_seconds + fraction * workload.duration_seconds for fraction in (*starts.values(), 1)]
+    burst_names = {"burst", "hub_loss"} if workload.has_bursts else set()
     phases = [
-        Phase(name, start_time, end_time, generator.uniform(2.8, 3.2) if name in {"burst", "hub_loss"} else 1.0)
+        Phase(name, start_time, end_time, generator.uniform(2.8, 3.2) if name in burst_names else 1.0)
         for name, (start_time, end_time) in zip(starts, itertools.pairwise(times), strict=True)
     ]
     return [Phase(WARMUP_PHASE, 0, times[0]), *phases] if times[0] else phases
@@ -112,7 +115,10 @@ def draw_outages(
     outages = [Outage(hub.name, 0) for hub in generator.sample(hubs, workload.down_hub_count)]
     for phase in phases:
         if phase.name == "hub_loss":
-            ((busiest_hub, _),) = Counter(site.home_hub for site in sites).most_common(1)
+            down_names = {outage.node for outage in outages}
+            ((busiest_hub, _),) = Counter(
+                site.home_hub for site in sites if site.home_hub not in down_names
+            ).most_common(1)
             outages.append(Outage(busiest_hub, phase.start_time + (phase.end_time - phase.start_time) / 3))
         elif phase.name == "return":
             returning_sites = generator.sample(sites, math.ceil(len(sites) * workload.returning_site_fraction))
@@ -168,7 +174,9 @@ def validate_workload(workload: Workload) -> None:
         raise click.UsageError(f"--agents must be at least --sites ({workload.site_count}).")
     if workload.relay_count > workload.site_count:
         raise click.UsageError(f"--relays must be at most --sites ({workload.site_count}).")
-    if workload.hub_count < (min_hub_count := 2 + workload.down_hub_count + workload.has_bursts):
+    if workload.hub_count < (
+        min_hub_count := 2 + workload.down_hub_count + workload.has_bursts + workload.has_hub_loss
+    ):
         raise click.UsageError(f"--hubs must be at least {min_hub_count} for the profile {workload.profile}.")
     if min(workload.timeout_seconds, workload.duration_seconds) <= 0:
         raise click.UsageError("--timeout and --duration must be positive.")
