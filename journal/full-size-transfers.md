@@ -115,3 +115,11 @@ All three collapses have one form: **a controller shrank for a delay that it had
   of all requests to hubs were refused, many because the hub was still fetching the bytes.
 - **Cache fills take 0.9 s.** A fill asks the segment's two homes, of which one often lacks it, and never the hub that took the upload.
 - **Relays can send about half of a burst.** Three links of 1 Gbit/s serve ten sites, so the site links' bound needs the hubs' links too.
+
+## Second series: questions
+
+Traces of the series above show that a second copy left a busy hub at one block in 0.1 to 0.15 s, long after its bytes had arrived,
+and that a 500 Mbit/s site's window fell to 5 MB while its relays were slow. One machine has neither the delay nor the busy hubs. So:
+
+1. What do saves gain if one thread call takes all waiting blocks, and if an upload races only a hub that makes no progress?
+2. Do the slow sites fill their links with a longer delay target, and the hubs theirs with a larger window? What do saves lose?
