@@ -132,12 +132,13 @@ def draw_periodic_rounds(
     slow_period = 3600 * sum(weights.values()) / workload.segments_per_hour
     for agent, weight in weights.items():
         offset = generator.random()
-        for number in itertools.count():
+        for number in itertools.count(-1):  # Jitter moves some rounds of the previous period into the load.
             # Without jitter, the same agents would coincide in every period.
             end_time = slow_period / weight * (number + offset + generator.uniform(0, JITTER_PERIOD_FRACTION))
             if end_time >= load_seconds:
                 break
-            yield RoundDraw(end_time, agent, 1)
+            if end_time >= 0:
+                yield RoundDraw(end_time, agent, 1)
 
 
 def draw_random_rounds(

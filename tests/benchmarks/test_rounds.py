@@ -86,6 +86,13 @@ def test_peak_kills_the_busiest_hub_in_the_second_burst(seed):
     assert site_counts[outage.node] == max(site_counts.values()) > 2 * min(site_counts.values())
 
 
+def test_growth_has_its_rate_from_the_start_and_loses_a_third_hub():
+    plan = draw_plan("growth")
+    assert len(plan.segments) == pytest.approx(15_000 * plan.load_seconds / 3600, rel=0.1)
+    assert [outage.start_time for outage in plan.outages] == [0, 0, 40]
+    assert len({outage.node for outage in plan.outages}) == 3
+
+
 def test_returning_sites_have_a_backlog_of_thousands_and_no_round_while_down():
     plan = draw_plan("small")
     assert len(plan.outages) == 4
