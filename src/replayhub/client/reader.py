@@ -15,6 +15,7 @@ from replayhub.client.arguments import (
     validate_count,
 )
 from replayhub.client.connection import Deadline, NodeConnection
+from replayhub.client.read_ahead import ReadAhead
 from replayhub.client.segments import MIN_READ_TIMEOUT_SECONDS, ReadProgress, Segment, read_segment
 from replayhub.errors import NotFoundError, OverloadedError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.names import is_segment_id, validate_segment_id
@@ -131,11 +132,15 @@ class Reader:
             request.unavailable_ids = list(unavailable_ids)[-MAX_BATCH_ID_COUNT:]
             deliveries = self._connection.call(request, deadline)
             last_error = None
-            for segment_id, delivery in {item.segment.id: item for item in observer.order_reads(deliveries)}.items():
-                if segment_id in segments:
-                    continue
+            ordered = {item.segment.id: item for item in observer.order_reads(deliveries)}
+            unread, read_ahead = [item for key, item in ordered.items() if key not in segments], ReadAhead()
+            for index, delivery in enumerate(unread):
+                segment_id = delivery.segment.id
+                data = read_ahead.load_segment(unread, index) if self._connection.channel.kit.memory_map else None
                 try:
-                    segments[segment_id] = self._read_delivery(delivery, progress)
+                    segments[segment_id] = (
+                        Segment(delivery.segment, data) if data else self._read_delivery(delivery, progress)
+                    )
                 except (SegmentPrunedError, NotFoundError) as error:
                     raise UnavailableError(f"A sampled segment could not be read. {error}") from error
                 except UnavailableError as error:
