@@ -47,7 +47,13 @@ These are single runs of 15 to 25 rounds. A download takes about one round there
 A skip after a timed pull now keeps those: 1.1 segments a second before, and 3.7 after (one run of 20 rounds each; the second is
 `replayhub experiment pace --bottleneck link --link-rate "12 Mbit/s"`, and also has range downloads). Keeping them after every pull would make
 the result of a skip depend on timing for programs that bound nothing. In that run, the median age was 1.6 s, but the maximum
-was 26 s, with and without the skip. A skip keeps an old segment only while it is downloading, so one download probably took that long. The cause was not found.
+was 26 s, with and without the skip. A skip keeps an old segment only while it is downloading, so one download probably took that long.
+
+A trace of the downloads confirmed it. The planner serves priorities strictly, and four downloads for the pull always filled the link.
+So a prefetch took up to 22 s, against a mean of 0.9 s for the others, and then overtook as one that had just ended. While all agents
+pull the newest with a time limit and leave segments behind, a prefetch now has the pull's priority. In one run each, the maximum age
+fell from 12.3 to 3.5 s, the median rose from 1.54 to 1.61 s, and both learned 3.7 segments a second. Beside an agent that pulls in
+another way, a prefetch can still wait as long.
 
 Learners of the experiment first ran as threads. Their training then shared one interpreter lock, and rounds of 2 s took up to 4.1 s.
 

@@ -8,6 +8,7 @@ import pytest
 
 from replayhub import InvalidRequestError
 from replayhub.site.delivery import pull_requests, pull_scan
+from replayhub.transfer.events import Priority
 from replayhub.transport.messages.agent import OpenAgent, Pull, ReportProgress
 from tests.harness import get_sorted_ids
 
@@ -194,3 +195,14 @@ def test_group_supplies_its_backlog_from_its_second_pull_without_an_arrival(
         world.advance_time(5)
         segments = list(agent.pull(2, order="newest"))
     assert {segment.task for segment in segments} == expected_tasks
+
+
+@pytest.mark.parametrize(("order", "expected_priority"), [("newest", Priority.PULL), ("oldest", Priority.PREFETCH)])
+def test_prefetch_is_not_starved_by_timed_pulls_of_the_newest(world, save_segment, order, expected_priority):
+    agent, fetcher = world.open_agent(), world.site.node.fetcher
+    world.network.get_links(world.site.name)[1].bytes_per_second = 1
+    for _ in range(3):
+        assert not list(agent.pull(max_seconds=0.5, order=order))
+        segment_id = save_segment()
+    world.advance_time(0.1)
+    assert fetcher.find_download(segment_id).priority == expected_priority

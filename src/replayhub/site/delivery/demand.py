@@ -11,6 +11,7 @@ from replayhub.concurrency import get_time
 from replayhub.errors import ReplayHubError
 from replayhub.site.agents.cursors import Cursor
 from replayhub.site.agents.own_segments import OwnSegments
+from replayhub.transfer.events import Priority
 from replayhub.transport.messages.agent import Pull, PullOrder
 
 ACTIVE_AGENT_SECONDS = 1800.0
@@ -109,6 +110,13 @@ class AgentDemand:
 
     def get_prefetch_order(self) -> PullOrder:
         return "newest" if {pulls.order for pulls in self._get_active_pulls().values()} == {"newest"} else "oldest"
+
+    def get_prefetch_priority(self) -> Priority:
+        """Timed pulls that cannot keep up fill the link. A prefetch would wait behind them until its data is stale."""
+        pulls = self._get_active_pulls().values()
+        return (
+            Priority.PULL if pulls and all(item.is_skipping and item.is_timed for item in pulls) else Priority.PREFETCH
+        )
 
     def _get_active_pulls(self) -> dict[str, _RecentPulls]:
         self._pulls = {

@@ -148,7 +148,9 @@ class Prefetcher:
 
         async def prefetch_job(job: Job) -> None:
             with self.queue.track_running([job]):
-                is_finished = await self._download(job, Priority.PREFETCH, lambda: has_slow_upload(math.inf))
+                is_finished = await self._download(
+                    job, self._needs.get_prefetch_priority(), lambda: has_slow_upload(math.inf)
+                )
             if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
                 await asyncio.sleep(RETRY_SECONDS)
                 self.queue.push(job._replace(attempt_count=job.attempt_count + 1))
