@@ -5,7 +5,20 @@ from pathlib import Path
 
 import click
 
-from benchmarks.scale import agent, cap_lag, damage, join, mesh, outage, partition, payloads, prune, restart, storm
+from benchmarks.scale import (
+    agent,
+    cap_lag,
+    damage,
+    growth,
+    join,
+    mesh,
+    outage,
+    partition,
+    payloads,
+    prune,
+    restart,
+    storm,
+)
 from benchmarks.scale.network import Scale, VerificationError
 
 SCENARIOS = {
@@ -17,6 +30,7 @@ SCENARIOS = {
     "restart": restart.run_scenario,
     "join": join.run_scenario,
     "mesh": mesh.run_scenario,
+    "growth": growth.run_scenario,
     "agent": agent.run_scenario,
     "payloads": payloads.run_scenario,
     "rebuild": payloads.run_rebuild_scenario,
@@ -27,6 +41,7 @@ SCENARIOS = {
     "cap-start": cap_lag.run_start_scenario,
     "prune-space": prune.run_space_scenario,
 }
+SCENARIO_OPTIONS = {"storm": ("missed_count", "segment_bytes"), "growth": ("site_count",)}
 
 
 @click.command(context_settings={"show_default": True})
@@ -48,11 +63,12 @@ SCENARIOS = {
 )
 @click.option("--missed", "missed_count", type=click.IntRange(1, 4096), default=300, help="storm: missed segments.")
 @click.option("--segment-bytes", type=click.IntRange(min=1000), default=40_000_000, help="storm: the size of each.")
+@click.option("--sites", "site_count", type=click.IntRange(2, 230), default=200, help="growth: the number of sites.")
 def run_benchmark(scenario: str, duration_seconds: float, **options: object) -> None:
     """Run one scenario under TMPDIR. A wrong answer ends it with exit status 1."""
-    storm_options = [options.pop(name) for name in ("missed_count", "segment_bytes")]
+    own_options = {key: [options.pop(name) for name in names] for key, names in SCENARIO_OPTIONS.items()}
     try:
-        SCENARIOS[scenario](Scale(**options), duration_seconds, *(storm_options if scenario == "storm" else ()))
+        SCENARIOS[scenario](Scale(**options), duration_seconds, *own_options.get(scenario, ()))
     except VerificationError as error:
         raise click.ClickException(str(error)) from error
 

@@ -8,12 +8,14 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import apsw
 import msgspec
+import urllib3
 
 from benchmarks.scale.history import build_catalog
 from replayhub.catalog.page_checksums import open_connection
@@ -156,6 +158,18 @@ def read_peak_megabytes(node: LocalNode) -> float:
 def read_cpu_seconds(node: LocalNode) -> float:
     fields = Path(f"/proc/{node.process.pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def count_requests(hub: LocalNode) -> Counter[str]:
+    """Return the number of requests that `hub` has answered, by route."""
+    channel, counts = hub.create_channel(), Counter()
+    with urllib3.PoolManager(ca_cert_data=channel.kit.ca_certificate) as pool:
+        response = pool.request(
+            "GET", f"{channel.url}/metrics", headers={"authorization": f"Bearer {channel.kit.token}"}
+        )
+    for route, count in re.findall(r'_requests_total\{.*route="([^"]+)".*\} (.+)', response.data.decode()):
+        counts[route] += int(float(count))
+    return counts
 
 
 def count_faults(hub: LocalNode, request_type: type[AuditCatalog | ScrubReplicas]) -> int:
