@@ -40,7 +40,7 @@ PULL_INTERVAL_SECONDS = 0.02
 
 def _measure_phase(name: str, hubs: Sequence[LocalNode], sites: Sequence[LocalNode], run: Callable[[], object]) -> None:
     """Print the CPU time of the nodes while `run` runs, and the hubs' most frequent requests."""
-    initial_counts = sum(map(count_requests, hubs), Counter())
+    count_time, initial_counts = time.monotonic(), sum(map(count_requests, hubs), Counter())
     initial_seconds, start_time = [sum(map(read_cpu_seconds, nodes)) for nodes in (hubs, sites)], time.monotonic()
     run()
     seconds = time.monotonic() - start_time
@@ -48,8 +48,9 @@ def _measure_phase(name: str, hubs: Sequence[LocalNode], sites: Sequence[LocalNo
         100 * (sum(map(read_cpu_seconds, nodes)) - initial) / seconds / len(nodes)
         for nodes, initial in zip((hubs, sites), initial_seconds, strict=True)
     )
+    count_seconds = time.monotonic() - count_time
     counts = sum(map(count_requests, hubs), Counter()) - initial_counts
-    rates = ", ".join(f"{route} {count / seconds:.0f}" for route, count in counts.most_common(5))
+    rates = ", ".join(f"{route} {count / count_seconds:.0f}" for route, count in counts.most_common(5))
     print(f"{name}: a hub {hub_percent:.1f}% and a site {site_percent:.1f}% of a core; a second: {rates}", flush=True)
 
 
@@ -57,7 +58,8 @@ def _report_resources(nodes: Sequence[LocalNode]) -> None:
     processes = [psutil.Process(node.process.pid) for node in nodes]
     print(
         f"largest {nodes[0].role}: {max(map(read_peak_megabytes, nodes)):.0f} MB, "
-        f"{max(item.num_fds() for item in processes)} descriptors, {max(item.num_threads() for item in processes)} threads"
+        f"{max(item.num_fds() for item in processes)} descriptors, "
+        f"{max(item.num_threads() for item in processes)} threads"
     )
 
 
@@ -133,6 +135,7 @@ def run_scenario(scale: Scale, duration_seconds: float, site_count: int) -> None
         try:
             with report_duration("all nodes start at once"):
                 start_nodes(hubs + sites)
+            print(f"requests of the start: {sum(map(count_requests, hubs), Counter()).most_common(6)}")
             with report_duration("an agent opens at each site"):
                 agents = list(pool.map(lambda site: replayhub.Agent("learner", site.directory / "agent.toml"), sites))
             time.sleep(SETTLING_SECONDS)

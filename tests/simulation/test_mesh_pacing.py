@@ -5,6 +5,7 @@ import itertools
 from collections import Counter
 
 from benchmarks.scale.simulated_mesh import measure_delay, measure_delay_after_death, run_mesh
+from replayhub.transport.messages.replication import CopySiteReport, StoreSiteReport
 from replayhub.transport.messages.sync import Sync
 
 HUB_COUNT = 10
@@ -77,3 +78,32 @@ def test_site_polls_the_hubs_that_its_best_hub_cannot_reach():
         assert await measure_delay(world, hubs[-1]) < 3.5
 
     run_mesh(run_scenario, 0, HUB_COUNT, SITE_COUNT)
+
+
+def test_routine_reports_rotate_over_all_hubs():
+    async def run_scenario(world):
+        await asyncio.sleep(4)
+        messages, start_time = [], world.hubs[0].node.environment.get_wall_time()
+        world.observe_messages(lambda item: isinstance(item, StoreSiteReport) and messages.append(item))
+        for _ in range(5):  # Each save makes the site commit, and so report within 5 s.
+            await measure_delay(world, world.hubs[0])
+            await asyncio.sleep(5)
+        assert len(messages) <= 3 * 6  # To all hubs: 50.
+        assert all(hub.node.reports.list_sites()[0].time > start_time for hub in world.hubs)
+
+    run_mesh(run_scenario, 0, HUB_COUNT, 1)
+
+
+def test_restarted_hub_copies_no_report_that_it_has():
+    async def run_scenario(world):
+        await asyncio.sleep(12)
+        for site in world.sites:
+            site.crash()
+        messages, hub = [], world.hubs[0]
+        world.observe_messages(lambda item: isinstance(item, CopySiteReport) and messages.append(item))
+        hub.crash()
+        hub.start()
+        await world.wait_until(lambda: hub.node and hub.node.report_copier.get_voter_state() == "started")
+        assert not messages
+
+    run_mesh(run_scenario, 0, 4, SITE_COUNT)

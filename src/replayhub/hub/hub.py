@@ -65,6 +65,7 @@ from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, Se
 
 STALL_CHECK_INTERVAL_SECONDS = 1.0
 FULL_CATALOG_REASON = "cannot store new records, because the disk of its catalog is full"
+PEER_READS = sync.GetRecords, replication.ReadSmallReplicas, replication.CopySiteReport, replication.ListReportStamps
 
 
 @dataclass(frozen=True)
@@ -187,7 +188,7 @@ class Hub(Node):
         return self.authenticator.authenticate(token)
 
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
-        if isinstance(request, sync.GetRecords | replication.ReadSmallReplicas | replication.CopySiteReport):
+        if isinstance(request, PEER_READS):
             await self.sync.check_peer_access(principal)
         if isinstance(request, replication.CreateAdd):
             await self.sync.check_peer_access(principal)

@@ -77,6 +77,7 @@ def create_routes(hub: "Hub") -> dict[type[Request[Any]], Route]:
         replication.RegisterSite: serve(SITES, hub.reports.handle_register),
         replication.StoreSiteReport: serve(SITES, hub.reports.handle_store),
         replication.GetSiteReport: Route(SITES, hub.reports.handle_get),
+        replication.ListReportStamps: Route(HUBS, hub.reports.handle_list_stamps, needs_readiness=False),
         replication.CopySiteReport: Route(HUBS, hub.reports.handle_copy, needs_readiness=False),
         status.GetStatus: Route(HUBS + SITES + OPERATORS, hub.handle_get_status, needs_readiness=False),
         status.ListSegments: Route(SITES + OPERATORS, catalog.handle_list, needs_readiness=False),

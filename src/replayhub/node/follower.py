@@ -86,6 +86,7 @@ class CatalogFollower:
         poll: Callable[[HubLink], Awaitable[object]],
         is_saturated: Callable[[], bool] = lambda: False,
         get_back_off_seconds: Callable[[], float] = lambda: math.inf,
+        get_pacing_factor: Callable[[], float] = lambda: 1.0,
     ) -> NoReturn:
         """Call `poll` repeatedly, and reconnect after each failure."""
         while True:
@@ -95,12 +96,13 @@ class CatalogFollower:
             except ReplayHubError as error:
                 link.record_failure(error)
                 await asyncio.sleep(RECONNECT_INTERVAL_SECONDS / 4)
+                interval_seconds = RECONNECT_INTERVAL_SECONDS * get_pacing_factor()
                 if isinstance(error, UnreachableError):
                     # Where pings succeed and exchanges keep timing out, the link is slow rather than broken.
                     self._timeouts[link.name] = min(MAX_RESPONSE_TIMEOUT_SECONDS, 2 * self._get_timeout(link))
-                    await _wait_until_reachable(link, is_saturated, get_back_off_seconds)
+                    await _wait_until_reachable(link, interval_seconds, is_saturated, get_back_off_seconds)
                 else:
-                    await asyncio.sleep(RECONNECT_INTERVAL_SECONDS)
+                    await asyncio.sleep(interval_seconds)
 
     def _get_timeout(self, link: HubLink) -> float:
         return self._timeouts.get(link.name, RESPONSE_TIMEOUT_SECONDS)
@@ -210,7 +212,7 @@ class CatalogFollower:
 
 
 async def _wait_until_reachable(
-    link: HubLink, is_saturated: Callable[[], bool], get_back_off_seconds: Callable[[], float]
+    link: HubLink, interval_seconds: float, is_saturated: Callable[[], bool], get_back_off_seconds: Callable[[], float]
 ) -> None:
     """Start pings at a fixed interval without waiting for earlier ones, whose packets may have been dropped.
 
@@ -237,7 +239,7 @@ async def _wait_until_reachable(
                 single_timeout_seconds = MAX_RESPONSE_TIMEOUT_SECONDS if is_saturated() else SINGLE_PING_TIMEOUT_SECONDS
                 pings.append(asyncio.create_task(ping_hub(single_timeout_seconds)))
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(RECONNECT_INTERVAL_SECONDS):
+                async with asyncio.timeout(interval_seconds):
                     await answered.wait()
                 return
     finally:

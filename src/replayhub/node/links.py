@@ -41,10 +41,16 @@ class LinkSignal(Signal):
     def __init__(self) -> None:
         super().__init__()
         self.is_paced = False
+        self.change_count = 0  # It also counts the changes whose notification is still scheduled.
         self._is_scheduled = False
+
+    def notify(self) -> None:
+        self.change_count += 1
+        super().notify()
 
     def notify_contact(self) -> None:
         """Notify of an exchange over a link that was up already, with a hub process that was known already."""
+        self.change_count += 1
         if not self.is_paced:
             self.notify()
         elif not self._is_scheduled:
@@ -152,6 +158,10 @@ class HubLinks:
 
     def list_reachable(self) -> list[HubLink]:
         return [link for link in self if link.is_up]
+
+    def get_pacing_factor(self) -> float:
+        """Return the factor for the interval of a repeated request to each hub, which bounds their total rate."""
+        return max(1.0, len(self._get_links()) / UNPACED_HUB_COUNT)
 
     def get_backlog_count(self) -> int:
         """Return how many records this node has yet to copy from the hub that is furthest ahead."""

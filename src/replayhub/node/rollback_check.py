@@ -73,7 +73,7 @@ class RollbackCheck:
                     await self._check_answer(witnessed, hub_name)
                     self._witness_names.add(hub_name)
                 self._links.changed.notify()
-            await asyncio.sleep(INQUIRY_INTERVAL_SECONDS)
+            await asyncio.sleep(INQUIRY_INTERVAL_SECONDS * self._links.get_pacing_factor() ** 2)
 
     async def relay_through_hub(self, link: HubLink) -> None:
         async def send_inquiry(request: RelayDiskInquiry) -> dict[str, WitnessedDisk]:

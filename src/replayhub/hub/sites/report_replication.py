@@ -4,13 +4,15 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from blake3 import blake3
+
 from replayhub.concurrency import gather_all
 from replayhub.errors import ReplayHubError
 from replayhub.hub.sites.reports import SiteReports
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
 from replayhub.node.voter_sets import find_installed_set, is_sync_complete
-from replayhub.transport.messages.replication import CopySiteReport
+from replayhub.transport.messages.replication import CopySiteReport, ListReportStamps
 from replayhub.transport.messages.sync import VoterState
 
 logger = logging.getLogger(__name__)
@@ -72,7 +74,16 @@ class ReportReplicator:
     async def copy_reports(self, link: HubLink) -> bool:
         """Store those reports of `link` that are later than this hub's. Return False if a retry may copy more."""
         is_complete = True
-        for site_name in self._node.catalog.settings.list_site_names():
+        try:
+            stamps = await link.channel.call(ListReportStamps())
+        except ReplayHubError as error:
+            logger.info("Cannot list the reports of %s: %s", link.name, error)
+            return False
+        site_names = stamps.keys() & self._node.catalog.settings.list_site_names()
+        # Each peer has its own order, so concurrent copies from many peers seldom fetch the same report.
+        for site_name in sorted(site_names, key=lambda name: blake3(f"{link.name}/{name}".encode()).digest()):
+            if not self._reports.may_be_later(site_name, stamps[site_name]):
+                continue
             copy = None
             try:
                 if copy := await link.channel.call(CopySiteReport(site_name)):

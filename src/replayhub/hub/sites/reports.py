@@ -22,8 +22,10 @@ from replayhub.transport.messages.replication import (
     AgentHistory,
     CopySiteReport,
     GetSiteReport,
+    ListReportStamps,
     RegisterSite,
     ReportCopy,
+    ReportStamp,
     SiteReport,
     StoreSiteReport,
 )
@@ -77,6 +79,10 @@ def _summarize_report(report: _StoredReport, time: float) -> _Summary:
         report.abandoned_hub_names,
         report.abandoned_bounds,
     )
+
+
+def _create_stamp(summary: _Summary) -> ReportStamp:
+    return ReportStamp(summary.root_hash, (summary.version, summary.site_time or 0.0))
 
 
 def list_trusted_root_hashes(credential: Credential) -> tuple[str, ...]:
@@ -172,6 +178,16 @@ class SiteReports:
             transaction.on_commit(lambda: self._summaries.update({report.status.name: summary}))
 
         await self._node.database.write(write_report)
+
+    async def handle_list_stamps(self, _principal: Principal, _request: ListReportStamps) -> dict[str, ReportStamp]:
+        return {name: _create_stamp(summary) for name, summary in self._summaries.items()}
+
+    def may_be_later(self, site_name: str, stamp: ReportStamp) -> bool:
+        """Return False if `adopt_copy` would keep the stored report. Reports of one credential are equally valid."""
+        if site_name not in self._summaries or not stamp.root_hash:
+            return True
+        stored = _create_stamp(self._summaries[site_name])
+        return stamp.root_hash != stored.root_hash or stamp.order > stored.order
 
     async def handle_get(self, principal: Principal, _request: GetSiteReport) -> SiteReport | None:
         if principal.name not in self._summaries:

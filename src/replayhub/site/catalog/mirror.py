@@ -23,7 +23,7 @@ SECOND_BATCHING_DELAY_SECONDS = 0.2
 STANDBY_POLL_SECONDS = (2.0, 3.0)
 FOLLOWED_HUB_COUNT = 3
 PACING_SECONDS_PER_HUB = 1.5
-MAX_PACING_SECONDS = 8.0  # With STANDBY_POLL_SECONDS, below the MAX_SILENT_SECONDS of a site.
+MAX_PACING_SECONDS = 30.0  # Well below the timeout of an idle connection.
 SERVED_PING_BACK_OFF_SECONDS = 10.0
 UNSERVED_PING_BACK_OFF_SECONDS = 30.0
 CATCH_UP_POLL_SECONDS = 0.25
@@ -41,6 +41,7 @@ class CatalogMirror:
         self.has_caught_up = False
         self._node = node
         self._preferred_hub = preferred_hub
+        self._ranking: tuple[int, list[HubLink]] = -1, []  # With the `change_count` of the links that it reflects.
 
     def rank_hubs(self, *, by_distance: bool = False) -> list[HubLink]:
         """Return the reachable hubs, best first. Sites order the standbys differently, which spreads a failover.
@@ -60,6 +61,12 @@ class CatalogMirror:
 
         return sorted(self._node.links.list_reachable(), key=get_rank)
 
+    def _get_ranking(self) -> list[HubLink]:
+        """Like `rank_hubs`, but cached: each change of a link wakes the tasks of all links."""
+        if self._ranking[0] != (change_count := self._node.links.changed.change_count):
+            self._ranking = change_count, self.rank_hubs()
+        return self._ranking[1]
+
     def get_home_name(self) -> str | None:
         """Return the preferred hub, also while it is down, or else the best one. Sites with one home share relays."""
         if any(link.name == self._preferred_hub for link in self._node.links):
@@ -70,7 +77,12 @@ class CatalogMirror:
         def is_saturated() -> bool:
             return self._node.downloader.is_saturated() or self._node.range_uploader.driver.is_saturated()
 
-        await self._node.follower.follow_hub(link, self._poll_hub, is_saturated, self._get_back_off_seconds)
+        def get_pacing_factor() -> float:
+            return 1.0 if link.name == self._preferred_hub else self._node.links.get_pacing_factor()
+
+        await self._node.follower.follow_hub(
+            link, self._poll_hub, is_saturated, self._get_back_off_seconds, get_pacing_factor
+        )
 
     def _get_back_off_seconds(self) -> float:
         return SERVED_PING_BACK_OFF_SECONDS if self._is_served() else UNSERVED_PING_BACK_OFF_SECONDS
@@ -84,7 +96,7 @@ class CatalogMirror:
         follower, changed = self._node.follower, self._node.links.changed
 
         def is_best() -> bool:
-            return self.rank_hubs()[:1] == [link]
+            return self._get_ranking()[:1] == [link]
 
         if is_best():
             if link.backlog_count and not self.has_caught_up:
@@ -102,7 +114,7 @@ class CatalogMirror:
             return
         # While the best hub sends the whole catalog, large batches from the others would only repeat it.
         id_limit = SYNC_ID_LIMIT if self.has_caught_up else CATCH_UP_ID_LIMIT
-        interval_seconds = CATCH_UP_POLL_SECONDS
+        interval_seconds = CATCH_UP_POLL_SECONDS * self._node.links.get_pacing_factor()
         if await follower.exchange_records(link, id_limit=id_limit):
             self._record_catch_up()
             if self._node.is_ready:
@@ -112,20 +124,26 @@ class CatalogMirror:
 
     def _get_pacing_seconds(self) -> float:
         """Return the further delay between the polls of a hub that this site does not follow."""
-        excess_count = max(0, len(self._node.links.list_reachable()) - UNPACED_HUB_COUNT)
+        excess_count = max(0, len(self._get_ranking()) - UNPACED_HUB_COUNT)
         is_paced = excess_count and self.has_caught_up and self._node.is_ready
         return min(MAX_PACING_SECONDS, excess_count * PACING_SECONDS_PER_HUB) if is_paced else 0.0
 
     def _is_second(self, link: HubLink) -> bool:
-        return self._get_pacing_seconds() > 0 and self.rank_hubs()[1] is link
+        return self._get_pacing_seconds() > 0 and self._get_ranking()[1] is link
 
     def _may_defer_poll(self, link: HubLink) -> bool:
-        """A hub that the best one cannot reach may have failed, or may have records that the best one lacks."""
-        if not (self._get_pacing_seconds() and link.state and link.state.is_ready):
+        """A hub that the best one cannot reach may have failed, or may have records that the best one lacks.
+
+        The best hub also shows when another one's list of unavailable segments has changed.
+        """
+        if not (self._get_pacing_seconds() and link.state and link.state.is_ready and link.state.is_accepting):
             return False
-        followed_links = self.rank_hubs()[:FOLLOWED_HUB_COUNT]
+        followed_links = self._get_ranking()[:FOLLOWED_HUB_COUNT]
         best_state = followed_links[0].state
-        return link not in followed_links and best_state is not None and link.name not in best_state.unreachable_hubs
+        if link in followed_links or best_state is None or link.name in best_state.unreachable_hubs:
+            return False
+        reported_counts = best_state.peer_unavailable_counts.get(link.name, (0, 0))
+        return reported_counts == (link.state.unavailable_count, link.state.lost_count)
 
     def _record_catch_up(self) -> None:
         if not self.has_caught_up:

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from replayhub.concurrency import gather_all, get_time
 from replayhub.errors import ConflictError, ReplayHubError
 from replayhub.node.base import Node
-from replayhub.node.links import HubLink
+from replayhub.node.links import UNPACED_HUB_COUNT, HubLink
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import CursorStore
 from replayhub.site.catalog.orphaned_adds import OrphanedAdds
@@ -25,6 +25,8 @@ DISCARDS_KEY = "discards"
 CHECK_INTERVAL_SECONDS = 0.5
 BUSY_INTERVAL_SECONDS = 5.0
 IDLE_INTERVAL_SECONDS = 60.0
+MIN_RECIPIENT_COUNT = 3
+ROTATION_REPORT_COUNT = 8  # With many hubs, this many routine reports together reach each hub once.
 RETRY_INTERVAL_SECONDS = 2.0
 SYNC_TIMEOUT_SECONDS = 5.0  # With the second round, within the default timeout of `outbox discard`.
 PUSH_TIMEOUT_SECONDS = 2.0  # An agent waits for it, and must keep working while a hub does not answer.
@@ -48,6 +50,7 @@ class Reporter:
         self._has_reported_lag = False  # A download ends without a commit, so the hubs would keep showing its lag.
         self._last_urgent_state: object = None
         self._informed_sessions: set[int] = set()  # Of the hub processes that have stored the latest report.
+        self._due_times: dict[int, float] = {}  # By session: when a report last became due.
         self._exporter = CursorExporter(node.catalog)
         self.abandoned = OrphanedAdds(node)
         self._export_lock = asyncio.Lock()
@@ -61,6 +64,18 @@ class Reporter:
             errors.append(f"The report has no space for the cursors of: {', '.join(self._omitted_names)}.")
         return normalize_reason(" ".join(errors)) if errors else None
 
+    def _select_recipients(self, *, is_routine: bool) -> None:
+        """Make a report due at all hubs, or at those that have waited longest. Readers take the latest of any hub."""
+        sessions = [link.session for link in self._node.links.list_reachable()]
+        self._due_times = {session: self._due_times.get(session, get_time()) for session in sessions}
+        if is_routine and len(sessions) > UNPACED_HUB_COUNT:
+            count = max(MIN_RECIPIENT_COUNT, math.ceil(len(sessions) / ROTATION_REPORT_COUNT))
+            sessions = sorted(sessions, key=self._due_times.__getitem__)[:count]
+            self._informed_sessions.difference_update(sessions)
+        else:
+            self._informed_sessions.clear()
+        self._due_times.update(dict.fromkeys(sessions, get_time()))
+
     async def report_if_due(self) -> None:
         node = self._node
         if not node.is_ready:
@@ -70,11 +85,12 @@ class Reporter:
         abandoned_hubs = node.catalog.settings.list_abandoned_hub_names()
         urgent_state = agent_sessions, self._tokens.revoked_hashes, self.get_mirror_error(), abandoned_hubs
         is_busy = self._has_reported_lag or node.database.commit_count != self._last_commit_count
-        is_due = get_time() - self._last_time >= (BUSY_INTERVAL_SECONDS if is_busy else IDLE_INTERVAL_SECONDS)
+        is_due = is_busy and get_time() - self._last_time >= BUSY_INTERVAL_SECONDS
+        is_due |= get_time() - min(self._due_times.values(), default=self._last_time) >= IDLE_INTERVAL_SECONDS
         if is_due or urgent_state != self._last_urgent_state:
             self._last_time, self._last_commit_count = get_time(), node.database.commit_count
+            self._select_recipients(is_routine=is_busy and urgent_state == self._last_urgent_state)
             self._last_urgent_state = urgent_state
-            self._informed_sessions.clear()
             await self.abandoned.refresh_adds()
         elif get_time() < self._retry_time:
             return

@@ -203,5 +203,14 @@ class CopySiteReport(Request[ReportCopy | None]):
     site: Name
 
 
+class ReportStamp(msgspec.Struct, frozen=True, array_like=True):
+    root_hash: str  # Identifies the credential that sent the report.
+    order: tuple[tuple[int, int], float]  # Its `version` and `time`.
+
+
+class ListReportStamps(Request[dict[Name, ReportStamp]]):
+    """Asks a peer which reports it stores, by site name."""
+
+
 class GetSiteReport(Request[SiteReport | None]):
     """Asks for the latest report of the requesting site."""
