@@ -3,12 +3,14 @@
 import itertools
 import os
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from benchmarks.scale.network import (
     Scale,
+    count_requests,
     create_network,
     create_site_channel,
     get_status,
@@ -55,6 +57,7 @@ def run_scenario(scale: Scale, duration_seconds: float) -> None:
         time.sleep(SETTLING_SECONDS)
         save_count = 0
         for name, interval_seconds in ("idle", None), ("steady", 1 / STEADY_SAVES_PER_SECOND), ("saturated", 0.0):
+            initial_counts = sum(map(count_requests, hubs), Counter())
             initial_cpu_seconds, start_time, durations = sum(map(read_cpu_seconds, hubs)), time.monotonic(), []
             if interval_seconds is None:
                 time.sleep(duration_seconds)
@@ -66,5 +69,7 @@ def run_scenario(scale: Scale, duration_seconds: float) -> None:
                 report_figure(f"{name}: saves", len(durations) / seconds, "a second")
                 report_figure(f"{name}: save p50", np.median(durations) * 1e3, "ms")
                 report_figure(f"{name}: CPU of all hubs for a save", cpu_seconds / len(durations) * 1e3, "ms")
+                counts = (sum(map(count_requests, hubs), Counter()) - initial_counts).most_common(7)
+                print(f"{name}: requests for a save:", *(f"{key} {count / len(durations):.2f}" for key, count in counts))
             save_count += len(durations)
         wait_until(lambda: all(get_status(hub).segment_count == save_count for hub in hubs), "every save at every hub")

@@ -191,7 +191,7 @@ class CatalogFollower:
                 )
         if response.summary:
             await self._catalog.confirm_pending(response.summary.heads)
-        link.backlog_count = response.backlog_count
+        link.backlog_count, link.pause_seconds = response.backlog_count, response.pause_seconds
         link.record_success()
         return response.is_complete
 

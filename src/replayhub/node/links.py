@@ -77,6 +77,7 @@ class HubLink:
         self.round_trip_samples: deque[float] = deque(maxlen=ROUND_TRIP_SAMPLE_COUNT)
         self.exchange_count = 0
         self.backlog_count = 0  # The hub's records that this node lacked after their latest exchange.
+        self.pause_seconds = 0.0  # The hub's latest `SyncResponse.pause_seconds`.
         self.completed_sync: CompletedSync | None = None
         self.needs_full_vector = False
         self.witnessed_disk = environment.database.get_value(f"witness/{self.name}", DiskVersion)

@@ -133,6 +133,7 @@ class AntiEntropy:
         response.summary = self._catalog.vector.summarize(in_full=request.summary.remainder_hash is None)
         response.session, response.overdue_heads = session, overdue_heads
         response.witnessed_disk = None if request.session == session else witnessed_disk
+        response.pause_seconds = self._relays.schedule_next_poll(link, response.runs)
         response.needs_signature = not repeats_nonce(link, request)
         response.removed_hubs = self._catalog.settings.list_removed_hub_names()
         return response
@@ -172,7 +173,9 @@ class AntiEntropy:
             await asyncio.sleep(POLL_SECONDS)
         else:
             wait_seconds = POLL_SECONDS if self._node.is_ready else STARTUP_POLL_SECONDS
-            if not await follower.exchange_records(link, wait_seconds, POLL_ID_LIMIT):
+            if pause_seconds := link.pause_seconds:
+                await asyncio.sleep(pause_seconds)
+            if not await follower.exchange_records(link, max(0.0, wait_seconds - pause_seconds), POLL_ID_LIMIT):
                 await self._fetch_backlog(link)
 
     async def _fetch_backlog(self, link: HubLink) -> None:

@@ -4,21 +4,28 @@ A record's origin sends it to every peer at once. Relays only repair what a peer
 many peers they are also *paced*: a hub then relays about as often as if it had UNPACED_PEER_COUNT. A paced relay names
 the records that its sender has had for a while. A peer that still lacked one has missed the origin's response, as
 others may have, so it answers all its held polls at once.
+
+A hub that sends a peer adds more often than its budget allows tells it to pause between polls. So the number of syncs
+and of commits stops growing with the rate of saves. The nearest peer never pauses, because a save waits for one (R2).
 """
 
 import math
+from collections.abc import Sequence
 from random import Random
 
 from replayhub.catalog.catalog import Catalog
+from replayhub.catalog.records import Kind, Run, get_kind
 from replayhub.catalog.vectors import Heads, covers
 from replayhub.concurrency import get_time
-from replayhub.node.links import UNPACED_HUB_COUNT, HubLinks
-from replayhub.transport.messages.sync import HubState
+from replayhub.node.links import UNPACED_HUB_COUNT, HubLink, HubLinks
+from replayhub.transport.messages.sync import MAX_PAUSE_SECONDS, HubState
 
 MIN_RELAY_DELAY_SECONDS = 0.1
 MAX_RELAY_DELAY_SECONDS = 0.3
 UNPACED_PEER_COUNT = UNPACED_HUB_COUNT - 1
 MIN_BROADCAST_INTERVAL_SECONDS = 0.5  # On overloaded hubs, any add can be overdue.
+ADD_RESPONSES_PER_SECOND = 50  # A hub's budget for all its peers together.
+BURST_RESPONSE_COUNT = 4  # For each peer.
 
 
 class RelaySchedule:
@@ -28,6 +35,19 @@ class RelaySchedule:
         self._random = random
         self._broadcast_time = -math.inf
         self._broadcast_heads: Heads = {}  # No poll that lacks one of these records is held.
+        self._budget_times: dict[str, float] = {}  # By peer: when its budget will be full again.
+
+    def schedule_next_poll(self, link: HubLink, sent_runs: Sequence[Run]) -> float:
+        """Charge a response to the budget of `link`, and return how long that peer should pause."""
+        if not sent_runs or any(get_kind(run.stream) != Kind.ADD for run in sent_runs):
+            return 0.0
+        now, links = get_time(), self._links.list_reachable()
+        interval_seconds = self._get_interval_seconds()
+        budget_time = max(now, self._budget_times.get(link.name, now)) + interval_seconds
+        self._budget_times[link.name] = min(budget_time, now + (BURST_RESPONSE_COUNT + 1) * interval_seconds)
+        if not link.is_up or link is min(links, key=lambda link: link.round_trip_seconds):
+            return 0.0
+        return min(interval_seconds, max(0.0, budget_time - now - BURST_RESPONSE_COUNT * interval_seconds))
 
     def broadcast_records(self) -> None:
         """Answer every held poll that lacks a record which this hub has now."""
@@ -46,7 +66,7 @@ class RelaySchedule:
         if not await catalog.changed.wait_until(lacks_record, wait_seconds):
             return {}
         delay_seconds = 0.0
-        if was_current:
+        if was_current or self._is_over_budget(peer.name):
             delay_seconds = min(wait_seconds, self._random.uniform(MIN_RELAY_DELAY_SECONDS, MAX_RELAY_DELAY_SECONDS))
         if not (max_pacing_seconds := self._get_max_pacing_seconds(peer)):
             if delay_seconds:
@@ -59,6 +79,12 @@ class RelaySchedule:
             lambda: self._lacks_urgent_record(peer_heads), max(delay_seconds, paced_seconds)
         )
         return lacking_heads if get_time() - start_time >= MIN_RELAY_DELAY_SECONDS else {}
+
+    def _is_over_budget(self, peer_name: str) -> bool:
+        return self._budget_times.get(peer_name, 0.0) - get_time() > BURST_RESPONSE_COUNT * self._get_interval_seconds()
+
+    def _get_interval_seconds(self) -> float:
+        return min(MAX_PAUSE_SECONDS, len(self._links.list_reachable()) / ADD_RESPONSES_PER_SECOND)
 
     def _get_max_pacing_seconds(self, peer: HubState) -> float:
         reachable_names = {link.name for link in self._links.list_reachable()}

@@ -10,6 +10,7 @@ from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, Count, Empty, 
 
 MAX_SYNC_ID_COUNT = 16_384
 MAX_INQUIRY_COUNT = 256
+MAX_PAUSE_SECONDS = 0.5
 
 # Whether the process has completed a read. If it has not: whether it knows that its disk has lost data.
 VoterState = Literal["started", "starting", "recovering"]
@@ -76,6 +77,8 @@ class SyncResponse(msgspec.Struct, omit_defaults=True):
     needs_signature: bool = False  # This hub has not dialled the requester's process. Sent to hubs only.
     removed_hubs: list[str] = []  # Sent to hubs only.
     witnessed_disk: DiskVersion | None = None  # Of the requesting hub. Sent until it has `session`.
+    # The delay before the next poll, which batches frequent adds. Sent to hubs only.
+    pause_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_PAUSE_SECONDS)] = 0.0
 
 
 class Sync(Request[SyncResponse], omit_defaults=True):
