@@ -82,7 +82,7 @@ def _summarize_report(report: _StoredReport, time: float) -> _Summary:
 
 
 def _create_stamp(summary: _Summary) -> ReportStamp:
-    return ReportStamp(summary.root_hash, (summary.version, summary.site_time or 0.0))
+    return ReportStamp(summary.root_hash, (summary.version, summary.has_histories, summary.site_time or 0.0))
 
 
 def list_trusted_root_hashes(credential: Credential) -> tuple[str, ...]:

@@ -205,7 +205,7 @@ class CopySiteReport(Request[ReportCopy | None]):
 
 class ReportStamp(msgspec.Struct, frozen=True, array_like=True):
     root_hash: str  # Identifies the credential that sent the report.
-    order: tuple[tuple[int, int], float]  # Its `version` and `time`.
+    order: tuple[tuple[int, int], bool, float]  # Its `version`, whether it has `histories`, and its `time`.
 
 
 class ListReportStamps(Request[dict[Name, ReportStamp]]):
