@@ -70,6 +70,8 @@ def run_scenario(scale: Scale, duration_seconds: float) -> None:
                 report_figure(f"{name}: save p50", np.median(durations) * 1e3, "ms")
                 report_figure(f"{name}: CPU of all hubs for a save", cpu_seconds / len(durations) * 1e3, "ms")
                 counts = (sum(map(count_requests, hubs), Counter()) - initial_counts).most_common(7)
-                print(f"{name}: requests for a save:", *(f"{key} {count / len(durations):.2f}" for key, count in counts))
+                print(
+                    f"{name}: requests for a save:", *(f"{key} {count / len(durations):.2f}" for key, count in counts)
+                )
             save_count += len(durations)
         wait_until(lambda: all(get_status(hub).segment_count == save_count for hub in hubs), "every save at every hub")

@@ -19,6 +19,7 @@ ANSWER_TIMEOUT_SECONDS = 2.0
 RECONNECTION_TIMEOUT_SECONDS = 0.5
 REACHABLE_HUB_TIMEOUT_SECONDS = 5.0
 INQUIRY_INTERVAL_SECONDS = 0.25
+PACED_INQUIRY_DELAY_SECONDS = 15.0  # An inquiry passes between all pairs of hubs, so many hubs make it costly.
 PROGRESS_INTERVAL_SECONDS = 1.0
 
 
@@ -66,6 +67,8 @@ class RollbackCheck:
     ) -> None:
         """If the direct answers do not suffice, collect the others with `send_inquiry`."""
         await self._links.changed.wait_until(lambda: self._has_attempted)
+        if delay_seconds := PACED_INQUIRY_DELAY_SECONDS * (self._links.get_pacing_factor() - 1):
+            await self._links.changed.wait_until(lambda: self.is_confirmed, delay_seconds)
         while not self.is_confirmed:
             with contextlib.suppress(ReplayHubError):  # The hub is unavailable.
                 answers = await send_inquiry(RelayDiskInquiry(self._disk.get_version().incarnation))
