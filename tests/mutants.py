@@ -218,7 +218,7 @@ MUTANTS = {
     "R16": Mutant(
         "A rebuilt site does not treat the catalog as handed",
         "site/recovery/procedure.py",
-        "self._catalog.add_positions.copy() if was_registered else BitMap64()",
+        "self._catalog.add_positions.copy() if is_covered else BitMap64()",
         "BitMap64()",
         "test_safety_rules.py::test_site_hands_no_segment_twice_as_unseen_after_a_fault",
         "twice as unseen",
@@ -236,7 +236,7 @@ MUTANTS = {
         "site/recovery/hub_coverage.py",
         "not await self._is_redundant(hub_name)",
         "False",
-        "test_site_recovery.py::test_site_waits_for_a_hub_that_may_hold_the_last_copy_of_a_removed_hubs_records",
+        "test_site_recovery.py::test_presumption_awaits_a_hub_that_may_hold_the_last_copy_of_a_removed_hubs_records",
         "lists a pruned segment",
     ),
     "R17": Mutant(
@@ -279,6 +279,14 @@ MUTANTS = {
         "test_site_starts.py::test_confirmed_discard_outlasts_the_rebuild_of_the_holders_that_a_site_reads",
         "assert not",
     ),
+    "Q4": Mutant(
+        "An unproven start keeps the cursors of its disk",
+        "site/recovery/procedure.py",
+        "        if later_reports:",
+        "        if False:",
+        "test_unchecked_site.py::test_agent_opened_before_the_rollback_check_resumes_from_the_mirrored_cursor",
+        "assert not",
+    ),
     "Q5": Mutant(
         "A cursor drops the adds that the catalog lacks",
         "catalog/dot_sets.py",
@@ -290,7 +298,7 @@ MUTANTS = {
     "Q6": Mutant(
         "A recovery from a majority presumes only what it lists",
         "site/recovery/procedure.py",
-        "BitMap64(), is_complete=False",
+        "presumed_handed, is_complete=is_covered",
         "self._catalog.add_positions, is_complete=True",
         "test_site_starts.py::test_site_saves_and_delivers_while_two_hubs_are_down[6-rebuild]",
         "AssertionError",
@@ -298,7 +306,7 @@ MUTANTS = {
     "Q7": Mutant(
         "An unchecked process seals its disk",
         "site/recovery/seal.py",
-        "self._is_intact or self._is_ready()",
+        "self._sealed_generation == self._disk.generation",
         "True",
         "test_site_starts.py::test_seal_alone_reveals_a_rollback_that_no_hub_has_seen",
         "AssertionError",
@@ -306,8 +314,8 @@ MUTANTS = {
     "Q7-epoch": Mutant(
         "A seal proves a disk despite a later epoch",
         "site/recovery/procedure.py",
-        "self._epochs.get_used_number() <= own_epoch and ",
-        "",
+        "not self._epochs.accounts_for(read.epochs)",
+        "False",
         "test_site_starts.py::test_seal_at_the_hubs_proves_only_the_next_start",
         "AssertionError",
     ),

@@ -97,6 +97,10 @@ class UnavailableError(ReplayHubError):
         self.retry_after_seconds = retry_after_seconds
 
 
+class SiteStartingError(UnavailableError):
+    """The site has yet to read a majority of the hubs. Until then, it only queues publications."""
+
+
 class UnreachableError(UnavailableError):
     """No complete response arrived. The request may or may not have been executed."""
 

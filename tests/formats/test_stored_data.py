@@ -12,7 +12,7 @@ from replayhub import SchemaMismatchError
 from replayhub.catalog.settings import RetentionLimit
 from replayhub.deployment import disk_import
 from replayhub.segment.stored_file import decode_preamble
-from replayhub.site.agents.cursors import _Details
+from replayhub.site.agents.cursors import _Details, shorten_session_id
 from replayhub.store.data_directory import initialize_data_directory
 from tests.harness import compute_sorted_hashes, create_arrays, pull_segments, wait_until
 
@@ -125,4 +125,4 @@ def test_data_that_version_3_added_opens(create_network, tmp_path):
     assert site.execute_sql("SELECT agent FROM removed_agents") == [("removed",)]
     [(data,)] = site.execute_sql("SELECT details FROM cursors WHERE agent = 'learner'")
     details = msgspec.msgpack.decode(data, type=_Details)
-    assert (details.creation_id, details.revision) == (details.owner_id, 1)
+    assert details.tickets.session_id == shorten_session_id(details.session.id)

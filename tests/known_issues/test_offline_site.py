@@ -1,16 +1,10 @@
 """Open faults of a site that reaches too few hubs."""
 
-import asyncio
-from unittest import mock
-
 import pytest
 
 from replayhub.catalog.settings import SiteAccess
 from replayhub.errors import UnavailableError
-from replayhub.site.recovery.procedure import SiteRecovery
 from tests.harness import create_arrays
-from tests.harness.scripted_world import run_script
-from tests.simulation.test_site_starts import stop_hubs
 
 
 def restart_site(world):
@@ -72,25 +66,3 @@ def test_suspended_site_delivers_its_cached_segments_after_a_restart(world):
     restart_site(world)
     world.advance_time(30)
     assert [segment.id for segment in world.open_agent().pull()] == segment_ids
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE1: the disk lacks the epoch of the interrupted start")
-def test_crash_after_the_confirmation_of_an_epoch_causes_no_presumption():
-    async def script(world):
-        site, has_confirmed = world.sites[0], asyncio.Event()
-
-        async def stall_write(*_arguments):
-            has_confirmed.set()
-            await asyncio.Event().wait()
-
-        await stop_hubs(world, world.hubs[-2:])
-        site.crash()
-        with mock.patch.object(SiteRecovery, "_store_epoch", stall_write):
-            site.start()
-            await has_confirmed.wait()
-            site.crash()
-        site.start()
-        await world.wait_until(lambda: site.node and site.node.is_ready)
-        return site.node.cursors.is_presuming
-
-    assert not run_script(script, hub_count=6, site_count=1)

@@ -106,19 +106,3 @@ def test_site_recovers_beside_a_dead_and_an_unstarted_hub(world):
     world.site.replace_disk()
     restart_machines(world, [world.site])
     world.site.node.check_ready()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X1: only the discarded disk had the later state")
-def test_rollback_that_no_hub_can_reveal_delivers_no_segment_twice_as_unseen(world):
-    world.add_segments(1)
-    list(world.open_agent("prefetcher").pull())
-    agent = world.open_agent()
-    world.advance_time(7)
-    world.partition_machines([world.site])
-    world.site.take_backup()
-    [_segment] = agent.pull()
-    agent.commit()
-    world.roll_back_site()
-    world.network.dropped_pairs.clear()
-    world.advance_time(30)
-    assert [segment.id for segment in world.open_agent().pull() if not segment.redelivered] == []

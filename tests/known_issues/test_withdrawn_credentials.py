@@ -8,9 +8,8 @@ import pytest
 from replayhub.catalog.settings import SchemaPolicy
 from replayhub.errors import AuthenticationError, UnavailableError
 from replayhub.transport.messages.replication import ReadSmallReplicas
-from replayhub.transport.messages.safety import DiscardOutbox, ListSchemas
-from replayhub.transport.tokens import hash_token
-from tests.harness import create_arrays, publish_saved, wait_until
+from replayhub.transport.messages.safety import ListSchemas
+from tests.harness import publish_saved, wait_until
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K12: an uninformed hub relays a removed hub's records")
@@ -70,19 +69,3 @@ def test_group_member_cannot_open_a_known_cache_path_after_a_kit_reissue(start_n
     with contextlib.suppress(FileNotFoundError):
         if path.stat().st_mode & stat.S_IRGRP and all(item.stat().st_mode & stat.S_IXGRP for item in directories):
             pytest.fail(f"The site's group can still open {path}.")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K15: an unchecked site accepts a replaced token's discard"
-)
-def test_replaced_agent_token_deletes_no_queued_segment_after_a_rollback(world):
-    site = world.site
-    world.partition_machines([site])
-    segment_id = world.open_agent().publish(create_arrays(), "liver").segment_id
-    world.run_coroutine(site.node.agent_tokens.record_current(site.node.options.agent_token_hash), site)
-    site.take_backup()
-    world.run_coroutine(site.node.agent_tokens.record_current(hash_token("replacement")), site)
-    world.roll_back_site()
-    with contextlib.suppress(AuthenticationError, UnavailableError):
-        world.call_node(site, DiscardOutbox([segment_id]))
-    assert segment_id in site.disk.durable.names

@@ -43,7 +43,7 @@ class HubModel:
         if node in self.hubs:
             return {"records": frozenset(), **{site.name: Report() for site in self.sites}}
         sets = dict.fromkeys(("records", "handed", "outbox", "known_epochs"), frozenset())
-        return sets | {"report": Report(), "is_presuming": False, "batch_id": None}
+        return sets | {"report": Report(), "is_presuming": False, "batch_id": None, "processes": ()}
 
     def has_rule(self, rule):
         return self.variant != rule

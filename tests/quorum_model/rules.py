@@ -37,6 +37,8 @@ SYSTEM_RULES = {
     "hub_seal": ("Q7: a seal at the hubs proves a clean reboot", "false flag"),
     "seal_match": ("Q7: the seal equals the disk's version", "once"),
     "seal_epochs": ("Q7: the read has no unknown epoch", "once"),
+    "own_epochs": ("Q7: the epochs of the disk's own processes are known", "false flag"),
+    "seal_process": ("Q7: the seal is of the disk's previous process", "once"),
     "seal_complete_read": ("Q7: only a complete read proves a start", "once"),
     "single_add_loss": ("Fault model: for adds, a hub's loss lasts until it is complete", "once"),
 }

@@ -10,6 +10,19 @@ from tests.quorum_model.state import AbortedError, Learner, list_segments, selec
 class SiteModel(HubModel):
     # A site's start.
 
+    def create_seal(self, site):
+        """Q7: a seal names the process, so it proves nothing once another one has started on the disk."""
+        process = site.disk["processes"][-1:] if self.has_rule("seal_process") else None
+        return site.disk["report"].version, process
+
+    def record_process(self, site):
+        """A new process records itself on the disk, and takes over a seal in shared memory that matches it."""
+        site.initial_seal = self.create_seal(site)
+        site.is_intact = self.has_rule("memory_seal") and site.memory_seals.get(site.host) == site.initial_seal
+        site.disk["processes"] += (site.process,)
+        if site.is_intact:
+            site.memory_seals[site.host] = self.create_seal(site)
+
     def start_site(self, site):
         hub_count, disk = len(self.hubs), site.disk
         if not self.has_rule("site_start") and site.state != EMPTY and disk["known_epochs"]:
@@ -40,10 +53,12 @@ class SiteModel(HubModel):
         other_epochs = {record for record in epochs if record[3] != site.process}
         seals = {record[2] for record in select_records(records, "seal", site.name) if self.has_rule("hub_seal")}
         seals |= {site.memory_seals.get(site.host)} - {None} if self.has_rule("memory_seal") else set()
-        is_sealed = disk["report"].version in seals if self.has_rule("seal_match") else bool(seals)
+        is_sealed = site.is_intact or site.initial_seal in seals if self.has_rule("seal_match") else bool(seals)
         if self.variant == "witness_proof":
             is_sealed = len(answers) == hub_count and report.version == disk["report"].version
-        is_latest = other_epochs <= disk["known_epochs"] or not self.has_rule("seal_epochs")
+        new_processes = {record[3] for record in other_epochs - disk["known_epochs"]}
+        own_processes = disk["processes"] if self.has_rule("own_epochs") else ()
+        is_latest = new_processes.issubset(own_processes) or not self.has_rule("seal_epochs")
         is_trusted = is_complete or not self.has_rule("seal_complete_read")
         is_proven = is_trusted and (not other_epochs or (is_sealed and is_latest))
         self.check_start(site, states, is_complete, is_proven, epochs, records, report)
@@ -94,7 +109,7 @@ class SiteModel(HubModel):
         """Q4, Q7: every commit advances the counter, and updates the seal in shared memory before its response."""
         epoch, counter, process = site.disk["report"].version
         site.disk["report"] = site.disk["report"]._replace(version=(epoch, counter + 1, process), **changes)
-        site.memory_seals[site.host] = site.disk["report"].version
+        site.memory_seals[site.host] = self.create_seal(site)
 
     def record_operation(self, site, operation_id=None, **changes):
         operation_id = operation_id or next(self.ids)

@@ -60,6 +60,8 @@ class Node:
 class Site(Node):
     host: int = 0
     memory_seals: dict = field(default_factory=dict)  # By host. A rollback of the disk does not change them.
+    initial_seal: tuple | None = None  # The one that proves the disk as this process found it.
+    is_intact: bool = False  # Shared memory had that seal.
     learners: list = field(default_factory=list)
     checkpoints: list = field(default_factory=list)
     variant_state: object = None  # What a rejected alternative remembers from the start.

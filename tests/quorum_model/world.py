@@ -15,7 +15,7 @@ class World(SiteModel):
         if node in self.sites:
             if kind == CLEAN_STOP and node.state == READY:  # Q7: the seal needs no confirmation.
                 for hub in self.list_reachable_hubs(node):
-                    hub.disk["records"] |= {("seal", node.name, node.disk["report"].version)}
+                    hub.disk["records"] |= {("seal", node.name, self.create_seal(node))}
             if kind != CRASH:  # The host reboots.
                 node.memory_seals.pop(node.host, None)
         node.process = None
@@ -31,6 +31,8 @@ class World(SiteModel):
         node.state = node.state if fault == STARTING and node.state != READY else fault
         node.process, node.synced_hubs, node.required_prunes = next(self.ids), set(), set(self.confirmed_prunes)
         self.log_event(f"start ({fault})", node.name)
+        if node in self.sites:
+            self.record_process(node)
         start = self.start_site if node in self.sites else self.start_hub
         self.start_task(node, self.repeat_until_done(lambda: start(node)))
 
@@ -49,10 +51,12 @@ class World(SiteModel):
         self.stop_node(site, self.random.choice((CRASH, CRASH, CLEAN_STOP, CLEAN_STOP, POWER_LOSS)))
         if self.random.random() < 0.3:
             self.take_snapshot(site)
-        site.host = self.random.randrange(2) if self.random.random() < 0.1 else site.host
+        site.host = self.random.randrange(2) if self.random.random() < 0.2 else site.host
         if self.random.random() < 0.6:
             self.move_node(site, self.random.choice(self.hubs).side)
         self.start_node(site, self.random.choice((STARTING, STARTING, ROLLED_BACK, ROLLED_BACK, EMPTY)))
+        if self.random.random() < 0.3:  # The snapshot has this process, but not its epoch.
+            self.take_snapshot(site)
 
     def take_snapshot(self, node):
         node.snapshots = [*node.snapshots[-1:], dict(node.disk)]
@@ -272,7 +276,7 @@ class World(SiteModel):
     def check_starts(self):
         """Stop the largest minority. With an odd hub count, one of them returns before the other hubs restart."""
         self.is_faulty, hub_count = False, len(self.hubs)
-        for site in self.sites:  # This start reads the epochs of earlier, aborted starts.
+        for site in self.sites:  # This start reads the epochs of starts that other disks have aborted.
             self.start_node(site)
         self.heal_network()
         self.is_faulty = False
@@ -283,6 +287,10 @@ class World(SiteModel):
         for kind, fault in (CRASH, STARTING), (CLEAN_STOP, STARTING), (POWER_LOSS, STARTING), (POWER_LOSS, EMPTY):
             self.stop_node(site, kind)
             self.start_node(site, fault)
+            if kind == CRASH:
+                for _ in range(self.random.randrange(4 * hub_count)):
+                    self.advance_task()
+                self.start_node(site)  # It crashes again, perhaps between the proposal of its epoch and its use.
             self.wait_for_starts([site], f"a site starts with {len(stopped)} hubs down")
             flags = self.run_rounds(site, f"a site learns with {len(stopped)} hubs down")
             self.require(kind == POWER_LOSS or not any(flags), f"false flag: after a {kind}")

@@ -41,6 +41,7 @@ def test_site_recovers_when_the_directory_from_before_a_restore_is_moved_back(st
     channel = network.create_site_channel(site, network.hubs[0])
     wait_until(lambda: (report := channel.call(GetSiteReport())) and report.revoked_token_hashes)
     site.stop()
+    previous_epoch = channel.call(GetSiteReport()).epoch
 
     run_shell(site, "rm -r data; mv old/* .")
     site.delete_seal()
@@ -49,7 +50,7 @@ def test_site_recovers_when_the_directory_from_before_a_restore_is_moved_back(st
 
     with pytest.raises(AuthenticationError, match="kit reissue"):
         wait_until(site.list_segment_ids)
-    wait_until(lambda: channel.call(GetSiteReport()).recovery_count == 2)
+    wait_until(lambda: channel.call(GetSiteReport()).epoch > previous_epoch)
     site.stop()
     reissue_agent_kit(NodeDirectory(site.directory))
     site.restart()
@@ -109,6 +110,7 @@ def test_touched_nodes_do_not_recover(start_network):
     nodes = [*network.hubs[:2], *network.sites]
     for node in network.nodes.values():
         node.kill()
+    network.hubs[2].start()  # Without it, no seal proves the site's disk.
     for node in nodes:
         run_shell(node, "chown -R $(id -u) data; chmod -R u+w data; cp -al data backup")
         node.start()

@@ -14,7 +14,7 @@ def is_fenced_after(steps, session_id):
     """Run `steps`, of which any unknown one is the ID of a session to open. Then try to replace `session_id`."""
 
     async def script(world):
-        site, backup = world.sites[0], None
+        site, backup, tickets = world.sites[0], None, {}
         call = world.create_channel(site).call
         for step in steps.split():
             match step:
@@ -35,9 +35,9 @@ def is_fenced_after(steps, session_id):
                     await world.wait_until(lambda: site.node and site.node.is_ready)
                     await asyncio.sleep(30)
                 case _:
-                    await call(OpenAgent("learner", step))
+                    tickets[step] = (await call(OpenAgent("learner", step))).ticket
         try:
-            await call(OpenAgent("learner", "next", previous_session=session_id))
+            await call(OpenAgent("learner", "next", previous_session=session_id, ticket=tickets[session_id]))
         except AgentFencedError:
             return True
         return False

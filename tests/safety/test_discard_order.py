@@ -150,7 +150,7 @@ def test_republication_by_an_earlier_release(run_scenario, monkeypatch, is_resto
     async def script(scenario):
         empty_backup, node = scenario.take_backup(), scenario.site.node
         await node.database.set_value(DISCARDS_KEY, [Discard(scenario.upload.id[:16], 7)])
-        await node.reporter.sync_reports()
+        await node.reporter.confirm_report()
         await scenario.publish_segment()
         scenario.site.disk.durable.metadata.clear()
         monkeypatch.setattr("replayhub.site.outbox.queue.HAS_RECORDS_KEY", "unset_key")
@@ -318,22 +318,6 @@ def test_discard_finds_the_file_of_a_failed_publication(run_scenario, monkeypatc
         await scenario.discard_segment()
         await scenario.restart_site()
         assert await scenario.resume_uploads() == "deleted"
-
-    run_scenario(script)
-
-
-def test_restore_keeps_an_agent_that_a_rebuilt_site_never_knew(run_scenario):
-    async def script(scenario):
-        world, site = scenario.world, scenario.site
-        world.partition_machines([site])
-        await scenario.call(OpenAgent("learner", "old-session"))
-        backup = scenario.take_backup()
-        site.replace_disk()
-        world.network.dropped_pairs.clear()
-        await scenario.restart_site()
-        await site.process.start_task(site.node.reporter.sync_reports())
-        await scenario.restore_site(backup, backup)
-        assert [agent.name for agent in site.node.get_status().agents] == ["learner"]
 
     run_scenario(script)
 

@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock
 import pytest
 
 from replayhub import AgentFencedError
+from replayhub.site.agents.cursors import MAX_FENCED_SESSION_COUNT
 from replayhub.transport.messages.agent import Commit, OpenAgent, Pull
-from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT
 from tests.harness import pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
 from tests.simulation.agent import AGENT_TOKEN
@@ -59,6 +59,7 @@ def test_open_before_the_rollback_check_fences_although_the_site_restarts(world)
     world.site.crash()
     world.site.start()
     world.advance_time(40)
+    successor.commit()  # The restart has dropped its pending open.
     with pytest.raises(AgentFencedError):
         fenced_agent.commit()
     successor.commit()
@@ -96,6 +97,7 @@ def open_at_rolled_back_site_and_restart(world):
     world.site.crash()
     world.site.start()
     world.advance_time(40)
+    successor.commit()  # The restart has dropped its pending open.
     return successor
 
 
@@ -111,7 +113,7 @@ def test_open_before_a_restart_fences_although_the_snapshot_lacks_the_name(world
 
 @pytest.mark.parametrize("open_count", [1, 10, MAX_FENCED_SESSION_COUNT + 2])
 @pytest.mark.parametrize("should_reissue", [False, True])
-def test_restores_of_a_backup_with_a_provisional_session_do_not_fence_the_owner(world, open_count, should_reissue):
+def test_restores_of_a_backup_with_a_pending_open_do_not_fence_the_owner(world, open_count, should_reissue):
     for _ in range(MAX_FENCED_SESSION_COUNT):
         world.open_agent()
     world.partition_machines([world.site])
@@ -163,7 +165,8 @@ def load_after_replacement(world, replaced_agent, open_count, load_count=1, reop
     owner.commit()
     world.roll_back_site(offline_seconds=20)
     for _ in range(load_count):
-        replaced_agent.load_state_dict(initial_state)
+        with pytest.raises(AgentFencedError):
+            replaced_agent.load_state_dict(initial_state)
     for _ in range(reopen_count):
         owner = world.open_agent()
     world.advance_time(60)
@@ -211,15 +214,62 @@ def test_offline_load_outlasts_a_later_open_although_the_report_lists_no_session
 
 
 @pytest.mark.parametrize("open_count", [1, MAX_FENCED_SESSION_COUNT + 1])
-def test_offline_load_outlasts_a_crash_at_the_end_of_the_recovery(world, monkeypatch, open_count):
+@pytest.mark.parametrize("loses_power", [False, True])
+def test_load_at_a_rolled_back_site_outlasts_a_crash(world, open_count, loses_power):
     rewind_at_rolled_back_site(world, open_count)
-    finish_recovery = AsyncMock(side_effect=asyncio.Event().wait)
-    monkeypatch.setattr(world.site.node.disk, "finish_recovery", lambda *_arguments: finish_recovery())
+    world.site.crash(loses_power=loses_power)
+    world.site.start()
+    world.advance_time(60)
+    assert len(list(world.open_agent().pull())) == 2
+
+
+def test_adopted_commit_outlasts_a_crash_at_the_end_of_the_recovery(world):
+    agent = world.open_agent(auto_commit=True)
+    world.site.take_backup()
+    world.add_segments(2)
+    pull_segments(agent, 2)
+    world.roll_back_site()
+    world.site.node.disk.finish_recovery = finish_recovery = AsyncMock(side_effect=stall_call)
     world.run_coroutine(world.wait_until(lambda: finish_recovery.await_count))
     world.site.crash()
     world.site.start()
     world.advance_time(60)
-    assert len(list(world.open_agent().pull())) == 2
+    assert not list(world.open_agent().pull())
+
+
+async def stall_call(*_arguments):
+    await asyncio.Event().wait()
+
+
+def test_open_before_a_restart_fences_although_the_site_has_recovered_since_the_snapshot(world):
+    world.open_agent()
+    world.site.take_backup()
+    world.rebuild_site()
+    fenced_agent = world.open_agent()
+    open_at_rolled_back_site_and_restart(world)
+    with pytest.raises(AgentFencedError):
+        fenced_agent.commit()
+
+
+def test_load_by_a_long_replaced_process_that_opened_offline_undoes_no_commit(world):
+    world.site.take_backup()
+    world.roll_back_site()
+    replaced_agent = world.open_agent()
+    world.advance_time(30)
+    load_after_replacement(world, replaced_agent, open_count=17)
+    assert not list(world.open_agent().pull())
+
+
+def test_successor_whose_open_was_lost_takes_its_name_back(world):
+    replaced_agent = world.open_agent()
+    world.advance_time(MIRROR_SECONDS)
+    world.partition_machines([world.site])
+    successor = world.open_agent()
+    world.reconnect_wiped_site()
+    replaced_agent.commit()  # Known issue SI5.
+    successor.commit()
+    with pytest.raises(AgentFencedError):
+        replaced_agent.commit()
 
 
 def test_open_before_a_lost_disk_does_not_fence_a_later_owner_after_a_rollback(world):

@@ -1,4 +1,5 @@
 import json
+import shutil
 
 import pytest
 
@@ -65,10 +66,9 @@ def test_restored_outbox_omits_only_what_was_discarded_after_the_backup(start_ne
     discard_entries(network, agent.publish(arrays, "liver").segment_id, expected_exit_code=1)
     republished_id = agent.publish(arrays, "liver").segment_id
     discarded_id = agent.publish(create_arrays(), "liver").segment_id
-    site.kill()
-    backup_path = site.back_up_data()
-    site.start()
-    wait_until(site.get_status)
+    site.pause()  # After a restart without hubs, the site would only hold the file.
+    backup_path = shutil.copytree(site.data_path, network.directory / "backup")
+    site.resume()
     discard_entries(network, discarded_id, expected_exit_code=1)
     network.hubs[1].kill()  # The remaining hub takes the site's report, but cannot save a segment.
     network.heal_links()

@@ -12,7 +12,7 @@ def test_discard_at_a_recovering_site_needs_a_prune_although_it_reaches_two_hubs
     site.kill()
     site.restore_data(site.back_up_data())
     network.heal_links()
-    network.partition_nodes([site], network.hubs[2:])  # The recovery needs three hubs.
+    network.partition_nodes([site, *network.hubs[:2]], network.hubs[2:])  # The recovery needs three hubs.
     site.start()
     wait_until(lambda: sorted(site.get_status().waiting_for) == ["hub-3", "hub-4"])
 

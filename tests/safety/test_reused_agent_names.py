@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from replayhub import AgentFencedError
-from replayhub.transport.messages.replication import MAX_FENCED_SESSION_COUNT
+from replayhub.site.agents.cursors import MAX_FENCED_SESSION_COUNT
 from replayhub.transport.messages.safety import RemoveAgent
 from tests.harness import create_arrays, get_sorted_ids, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
@@ -250,8 +250,9 @@ def load_checkpoint_of_removed_agent(world, rebuild_count):
     return list(successor.pull())
 
 
-def test_removal_covers_a_checkpoint_that_no_process_has_presented_since_a_reissue(world):
-    assert len(load_checkpoint_of_removed_agent(world, rebuild_count=1)) == 1
+@pytest.mark.parametrize("rebuild_count", [1, 2])
+def test_removal_covers_a_checkpoint_that_no_process_has_presented_since_a_reissue(world, rebuild_count):
+    assert len(load_checkpoint_of_removed_agent(world, rebuild_count)) == 1
 
 
 @pytest.mark.parametrize("reopen_count", [0, 1])
@@ -268,7 +269,8 @@ def test_offline_load_by_a_long_removed_process_skips_no_segment(world, is_repla
     for _ in range(MAX_FENCED_SESSION_COUNT + 1):
         successor = world.open_agent()
     world.roll_back_site(offline_seconds=20)
-    removed_agent.load_state_dict(checkpoint)
+    with pytest.raises(AgentFencedError):
+        removed_agent.load_state_dict(checkpoint)
     for _ in range(reopen_count):
         successor = world.open_agent()
     world.advance_time(60)

@@ -78,6 +78,16 @@ def test_rewind_after_the_backup_outlasts_a_restore(world):
     assert get_sorted_ids(world.open_agent().pull()) == sorted(segment_ids)
 
 
+def test_agent_that_only_a_backup_knows_skips_nothing_after_its_restore(world):
+    world.partition_machines([world.site])
+    world.open_agent(start="now")
+    world.site.take_backup()
+    world.reconnect_wiped_site()
+    segment_ids = world.add_segments(1)
+    world.rebuild_site(world.site.backup)
+    assert get_sorted_ids(world.open_agent(start="now").pull()) == segment_ids
+
+
 def test_commit_at_a_site_outlasts_the_report_of_its_stopped_clone(world):
     agent = world.open_agent()
     world.add_segments(2)
@@ -158,7 +168,8 @@ def test_load_before_the_rollback_check_does_not_change_the_owner(world, load_co
     owner = world.open_agent("learner" if has_successor else "other")
     world.roll_back_site()
     for _ in range(load_count):
-        agent.load_state_dict(checkpoint)
+        with pytest.raises(AgentFencedError) if has_successor else contextlib.nullcontext():
+            agent.load_state_dict(checkpoint)
     world.advance_time(30)
     with pytest.raises(AgentFencedError) if has_successor else contextlib.nullcontext():
         agent.commit()

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from replayhub.errors import ConflictError
 from replayhub.transport.messages.access import InviteSite
 from replayhub.transport.messages.replication import GetSiteReport, ReportCopy, StoreSiteReport
+from replayhub.transport.messages.safety import RemoveAgent
 from replayhub.transport.tokens import hash_token
 from tests.harness import get_sorted_ids, pull_segments
 
@@ -111,3 +112,13 @@ def test_report_that_omits_a_name_does_not_make_its_agent_skip_segments(world):
         world.rebuild_site()
     assert get_sorted_ids(world.open_agent(start="now").pull()) == sorted(segment_ids)
     assert not list(world.open_agent("newcomer", start="now").pull())
+
+
+def test_reused_name_skips_nothing_after_a_reissue_and_rebuild(world):
+    world.open_agent()
+    world.call_node(world.site, RemoveAgent("learner"))
+    world.open_agent(start="now")
+    segment_ids = world.add_segments(1)
+    world.reissue_site_token()
+    world.rebuild_site()
+    assert get_sorted_ids(world.open_agent(start="now").pull()) == segment_ids

@@ -1,14 +1,15 @@
-"""A recovery keeps only those rejections at a rolled-back, offline site that came from the name's rightful owner."""
+"""A rolled-back, offline site takes rejections only from the name's rightful owner, once it has started."""
 
 import pytest
 
+from replayhub import AgentFencedError
 from replayhub.transport.messages.safety import RemoveAgent
 
 
 @pytest.mark.parametrize("has_offline_successor", [False, True])
 @pytest.mark.parametrize("has_load", [False, True])
 @pytest.mark.parametrize("later_steps", [["open"], ["remove"], ["remove", "open"]], ids="-".join)
-def test_rejection_by_a_fenced_process_is_undone(world, later_steps, has_load, has_offline_successor):
+def test_rejection_by_a_fenced_process_is_refused(world, later_steps, has_load, has_offline_successor):
     segment_ids = world.add_segments(3)
     fenced = world.open_agent()
     checkpoint = fenced.state_dict()
@@ -19,8 +20,10 @@ def test_rejection_by_a_fenced_process_is_undone(world, later_steps, has_load, h
         world.open_agent()
     world.roll_back_site(offline_seconds=20)
     if has_load:
-        fenced.load_state_dict(checkpoint)
-    fenced.reject(segment_ids[0], "fenced")
+        with pytest.raises(AgentFencedError):
+            fenced.load_state_dict(checkpoint)
+    with pytest.raises(AgentFencedError):
+        fenced.reject(segment_ids[0], "fenced")
     if has_offline_successor:
         world.open_agent().reject(segment_ids.pop(), "rightful")
     world.advance_time(60)

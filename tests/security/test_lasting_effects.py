@@ -58,7 +58,7 @@ def test_full_lists_of_a_void_report_evict_nothing_and_leave_capacity():
         hashes = [*(f"{index:064x}" for index in range(MAX_REVOKED_TOKEN_COUNT)), "a" * 10_000]
         report = SiteReport(None, {}, 0, DiskVersion(0, 0, 0, b""), discards, hashes)
 
-        await site.process.start_task(recovery._restore_withdrawals([report]))
+        await site.process.start_task(recovery._restore_withdrawals([], [report]))
 
         assert own_discard in discarder.list_discards()
         assert len(discarder.list_discards()) == MAX_DISCARD_COUNT // 2

@@ -46,7 +46,7 @@ def test_report_of_a_reissued_credential_is_neither_adopted_nor_preferred(start_
     report = fetch_report(network, "learner")
     report.committed_cursors["learner"] = report.committed_cursors["reader"]
     site.wipe_data()
-    store_report(network, replace(report, recovery_count=2**63 - 1))
+    store_report(network, replace(report, epoch=2**63 - 1))
 
     run_join(network, network.run_admin_cli("site", "reissue", site.name, "--yes").stdout, site.name)
     wait_until(lambda: all(is_token_accepted(hub, read_token(site)) for hub in network.hubs))
@@ -56,7 +56,7 @@ def test_report_of_a_reissued_credential_is_neither_adopted_nor_preferred(start_
 
     assert get_sorted_ids(pull_segments(network.open_agent("learner"), 3)) == sorted(segment_ids)
     network.open_agent("newcomer")
-    assert fetch_report(network, "newcomer").recovery_count == 1
+    assert fetch_report(network, "newcomer").epoch == report.epoch + 1
 
 
 def test_cursors_are_mirrored_when_the_rejections_exceed_a_message(start_network):
@@ -84,7 +84,7 @@ def test_highly_compressed_cursors_do_not_stop_a_capped_hub(start_network):
     cursor = zlib.compress(msgspec.msgpack.encode([1, [2], [[1] * 4_000_000], {}]))
     agents = [AgentStatus(f"agent-{index}", 0, 0, 1e11, {}) for index in range(MAX_AGENT_COUNT)]
     status, cursors = replace(report.status, agents=agents), {agent.name: cursor for agent in agents}
-    store_report(network, replace(report, status=status, committed_cursors=cursors, recovery_count=9))
+    store_report(network, replace(report, status=status, committed_cursors=cursors, epoch=9))
     network.hubs[0].restart()
 
     for _ in range(45):
@@ -111,7 +111,7 @@ def test_oversized_reports_are_refused(shared_network):
 def test_checks_fail_while_hubs_ignore_the_reports_of_a_site(start_network):
     network = start_network(2, 1)
     network.open_agent("first")
-    store_report(network, replace(fetch_report(network, "first"), recovery_count=2**63 - 1))
+    store_report(network, replace(fetch_report(network, "first"), epoch=2**63 - 1))
     network.open_agent("second")
 
     wait_until(lambda: network.sites[0].get_status().mirror_error)

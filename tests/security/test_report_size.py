@@ -16,8 +16,8 @@ from tests.harness.scripted_world import run_script
 
 async def fetch_report(world):
     await asyncio.sleep(10)
-    links = await world.sites[0].process.start_task(world.sites[0].node.reporter.sync_reports())
-    channels = [world.create_channel(world.machines[link.name], world.sites[0].name) for link in links]
+    await world.sites[0].process.start_task(world.sites[0].node.reporter.confirm_report())
+    channels = [world.create_channel(hub, world.sites[0].name) for hub in world.hubs]
     return [await channel.call(GetSiteReport()) for channel in channels]
 
 
@@ -31,12 +31,9 @@ def test_report_with_every_part_at_its_limit_fits():
     report.committed_cursors = report.rejected_sets = dict.fromkeys(names, data)
     report.discards = [replication.Discard("f" * 16, largest)] * replication.MAX_DISCARD_COUNT
     report.revoked_token_hashes = ["f" * 64] * replication.MAX_REVOKED_TOKEN_COUNT
-    report.removed_agents = dict(zip(names, names, strict=True))
-    short_id = "f" * replication.SHORT_SESSION_ID_LENGTH
-    fenced_ids = (short_id,) * replication.MAX_FENCED_SESSION_COUNT
-    removed = replication.RemovedIds(*[(short_id,) * replication.MAX_REMOVED_ID_COUNT] * 2)
-    history = replication.AgentHistory(fenced_ids, short_id, short_id, largest, short_id, largest, removed)
-    report.histories = dict.fromkeys(names, history)
+    ticket = replication.format_ticket(largest, largest)
+    tickets = replication.AgentTickets(*[ticket] * 4, "f" * replication.SHORT_SESSION_ID_LENGTH)
+    report.tickets = dict.fromkeys([*names, *(f"r{name[1:]}" for name in names)], tickets)
 
     assert len(msgspec.msgpack.encode(report.status)) <= replication.MAX_REPORTED_STATUS_BYTES
     assert len(msgspec.msgpack.encode(replication.StoreSiteReport(report))) <= replication.MAX_REPORT_BYTES

@@ -139,7 +139,7 @@ class SimulatedAgent:
         old_session, self._session, loss_count = self._session, self._create_session(), self.site.disk_loss_count
         await self._retry_open()
         try:
-            await self._channel.call(old_session.create_pull(1, None, 0.0), 2.0)
+            await self._channel.call(old_session.add_evidence(old_session.create_pull(1, None, 0.0)), 2.0)
             self._oracle.require(loss_count != self.site.disk_loss_count, f"R17: two processes use {self.name}")
         except (AgentFencedError, NotFoundError, UnavailableError) as error:
             self._world.counts["R17: process fenced"] += isinstance(error, AgentFencedError)
@@ -158,7 +158,7 @@ class SimulatedAgent:
         if request := self._session.pending_open:
             self._unproven_count = self._oracle.unproven_counts[self.site.name]
             request.disk_generation = await self._channel.call(GetDiskGeneration(), 2.0)
-            self._session.complete_open(request, await self._channel.call(request, 2.0))
+            self._session.complete_open(request, await self._send_request(request))
 
     async def _call(self, create_request):
         """The asynchronous equivalent of `SessionChannel.call`."""
@@ -176,6 +176,9 @@ class SimulatedAgent:
 
     async def _send_after_report(self, create_request):
         if report := self._session.create_report():
-            await self._channel.call(report, 2.0)
+            await self._send_request(report)
             self._session.complete_report(report)
-        return await self._channel.call(create_request(), 2.0)
+        return await self._send_request(create_request())
+
+    async def _send_request(self, request):
+        return await self._channel.call(self._session.add_evidence(request), 2.0)

@@ -257,11 +257,13 @@ class FaultInjector:
         self._losses.unchecked_rollback_count -= 1
 
     def _is_known_to_hubs(self, machine, hubs):
-        """Return whether each of `hubs` can reveal a rollback of `machine`."""
+        """Return whether each of `hubs` can reveal a rollback of `machine`. A site needs no witness."""
+        if not machine.is_hub:
+            return True
         if not machine.node or self._operator.joining_names:
             return False
         incarnation = machine.node.disk.get_version().incarnation.to_bytes(8)
-        key = f"{'witness' if machine.is_hub else 'disk_state'}/{machine.name}"
+        key = f"witness/{machine.name}"
         sql = "SELECT 1 FROM node_state WHERE key = ? AND instr(value, ?)"
         return all(hub.query(sql, key, incarnation) for hub in hubs if hub is not machine)
 

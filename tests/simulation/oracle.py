@@ -5,9 +5,9 @@ from collections import Counter, defaultdict
 
 from replayhub.catalog.database import DatabaseDamagedError
 from replayhub.catalog.records import Kind, Prune, decode_add, decode_prune, get_kind
-from replayhub.catalog.settings import HubMember, SiteEpoch, StorageCap
+from replayhub.catalog.settings import HubMember, StorageCap
 from replayhub.catalog.view import CatalogDamagedError
-from replayhub.site.recovery.procedure import EPOCH_KEY
+from replayhub.node.voter_sets import list_voter_sets
 from replayhub.site.site import Site
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.quorum import ConfirmChanges
@@ -42,12 +42,6 @@ def is_presuming(node):
     return isinstance(node, Site) and node.is_ready and node.cursors.is_presuming
 
 
-def has_unrecorded_epoch(site):
-    """Return whether an interrupted start has left an epoch at the hubs that is not on the disk (known issue SE1)."""
-    epoch = site.catalog.settings.get(SiteEpoch, site.name)
-    return bool(epoch) and epoch.number > max(site.disk.recovery_count, site.database.get_value(EPOCH_KEY, int) or 0)
-
-
 class Oracle:
     def __init__(self, world):
         self.payloads = {}
@@ -57,7 +51,7 @@ class Oracle:
         self.discarded_ids = set()  # A script has asked a site to delete them.
         self.confirmed_pruned_ids = set()  # A hub has reported that a majority stores their prunes.
         self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
-        self.unproven_counts = Counter()  # By site name: the recoveries that only the lack of a seal caused (Q7).
+        self.unproven_counts = Counter()  # By site name: the recoveries of disks without a known loss (Q7).
         self.unconfirmed_end_times = {}  # By node name: when its latest rollback check ended, or infinity.
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.has_unrepaired_loss = False
@@ -81,6 +75,14 @@ class Oracle:
     @property
     def required_copy_count(self):
         return 1 if self.has_unrepaired_loss else 2
+
+    @property
+    def has_had_few_hubs(self):
+        """Q3: only a network that has had 2 or 3 voters can start a site without a complete read."""
+        voter_sets = (
+            item for hub in self._world.hubs if hub.node for item in list_voter_sets(hub.node.catalog.settings)
+        )
+        return len(self._world.hubs) <= 3 or any(len(item.hub_names) <= 3 for item in voter_sets)
 
     def count_copies(self, segment_id):
         return sum(hub.disk.durable.holds_durably(segment_id, self.payloads[segment_id]) for hub in self._world.hubs)
@@ -108,7 +110,7 @@ class Oracle:
             if required_ids and (node.quorum.has_complete_read if machine.is_hub else is_presuming(node)):
                 self._check_confirmed_prunes(node, required_ids)
                 required_ids = None
-            is_complete = node.catch_up.is_complete if machine.is_hub else node.rollback_check.is_confirmed
+            is_complete = node.catch_up.is_complete if machine.is_hub else node.is_ready
             if checked_state != (state := (node.database.commit_count, node.is_ready, is_complete)):
                 checked_state = state
                 end_time = min(self.unconfirmed_end_times.get(node.name, math.inf), self._world.loop.time())
@@ -143,10 +145,11 @@ class Oracle:
                 removals.remove(request)
 
         async def begin_recovery(cause, begin=node.disk.begin_recovery):
-            if "could rule out a rollback" in cause:
+            if not machine.is_hub:
                 self._world.counts["Q7: unproven start"] += 1
                 self.unproven_counts[node.name] += 1
-                self.require(may_lack_seal or has_unrecorded_epoch(node), f"Q7: {node.name} ignored its seal")
+                is_small_read = "too few hubs" in cause and self.has_had_few_hubs
+                self.require(may_lack_seal or is_small_read, f"Q7: {node.name} recovers, because {cause}")
             await begin(cause)
 
         # A crash between a commit and its callbacks leaves a prune in effect that `record_prunes` never saw.

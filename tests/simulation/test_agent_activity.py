@@ -14,7 +14,7 @@ def test_rebuilt_site_reports_the_last_pull_time_of_its_agent():
         site.replace_disk()
         world.observe_messages(lambda item: isinstance(item, StoreSiteReport) and reports.append(item.report))
         site.start()
-        await world.wait_until(lambda: reports and reports[-1].recovery_count and reports[-1].status.agents)
+        await world.wait_until(lambda: reports and reports[-1].epoch and reports[-1].status.agents)
         assert reports[-1].status.agents[0].last_pull_time
 
     run_script(run_scenario)

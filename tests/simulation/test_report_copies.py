@@ -1,5 +1,7 @@
 """A site's last report outlasts the hubs' disks while the site is down."""
 
+from unittest.mock import AsyncMock
+
 import msgspec
 import pytest
 
@@ -54,15 +56,16 @@ def test_hub_without_a_report_copies_it_without_a_recovery(world):
 
 
 def discard_without_hubs(world, monkeypatch, absent_hubs):
-    """Discard a segment while the site has no link to `absent_hubs`, and stop the site."""
+    """Discard a segment while no node can dial `absent_hubs`, and stop the site."""
     monkeypatch.setattr("replayhub.site.outbox.uploader.Uploader._list_hubs", lambda _self: [])
     segment_id = world.open_agent().publish(create_arrays(), "liver").segment_id
     world.advance_time(MIRROR_SECONDS)
-    world.network.refused_pairs.update((world.site.name, hub.name) for hub in absent_hubs)
+    world.network.refused_pairs.update((name, hub.name) for name in world.machines for hub in absent_hubs)
     has_majority = 2 * len(absent_hubs) < len(world.hubs)
     result = world.call_node(world.site, DiscardOutbox([segment_id]))
     assert (result.discarded_ids, result.needs_prune_ids) == ([segment_id], [] if has_majority else [segment_id])
     world.site.crash()
+    world.network.refused_pairs.clear()
     assert not any(get_report(world, hub).discards for hub in absent_hubs)
 
 
@@ -77,13 +80,13 @@ def drain_hub(world, hub):
 @pytest.mark.parametrize("follows_peers", [True, False])
 def test_discard_outlasts_the_drains_of_both_hubs_that_store_it(world, monkeypatch, follows_peers):
     discard_without_hubs(world, monkeypatch, world.hubs[2:])
-    if not follows_peers:  # Only the copy that precedes each removal remains.
+    if not follows_peers:  # Only the transfers of the drains and voter changes remain.
         for hub in world.hubs:
-            monkeypatch.setattr(hub.node.report_copier, "copy_reports", create_drained_copier(hub.node.report_copier))
+            monkeypatch.setattr(hub.node.report_copier, "copy_reports", AsyncMock(return_value=True))
     for hub in world.hubs[:2]:
         drain_hub(world, hub)
     world.advance_time(10)
-    assert sum(bool(get_report(world, hub).discards) for hub in world.hubs) >= 1 + follows_peers
+    assert all(get_report(world, hub).discards for hub in world.hubs)
 
 
 @pytest.mark.parametrize("world", [4], indirect=True)
@@ -98,19 +101,7 @@ def test_invalid_report_of_another_site_does_not_stop_the_handover(world, monkey
     assert all(get_report(world, hub).discards for hub in world.hubs)
 
 
-def create_drained_copier(copier):
-    copy_reports = copier.copy_reports
-
-    async def copy_from_drained_hub(link):
-        return not link.state.is_drained or await copy_reports(link)
-
-    return copy_from_drained_hub
-
-
 @pytest.mark.parametrize("world", [4], indirect=True)
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="HO1: a hub copies reports only from peers that it dials."
-)
 def test_discard_outlasts_the_drains_of_hubs_that_only_dial_out(world, monkeypatch):
     discard_without_hubs(world, monkeypatch, world.hubs[2:])
     world.network.refused_pairs.update((hub.name, peer.name) for hub in world.hubs[2:] for peer in world.hubs[:2])
@@ -125,7 +116,7 @@ def test_restarted_hub_copies_a_later_report_of_the_same_version(world):
     world.advance_time(120)
     earlier = get_report(world, hub)
     hub.crash()
-    world.run_coroutine(world.site.node.reporter.push_report(), world.site)
+    world.run_coroutine(world.site.node.reporter.confirm_report(), world.site)
     world.site.crash()
     later = get_report(world, peer)
     assert (later.version, later.time > earlier.time) == (earlier.version, True)
@@ -162,14 +153,3 @@ def test_void_report_of_an_earlier_credential_does_not_replace_a_discard(world, 
     write_stored_report(world, world.hubs[0], earlier, recovery_count=2**63 - 1)
     restart_hubs(world)
     assert all(get_report(world, hub, "reissued-again").discards for hub in world.hubs[1:])
-
-
-def test_report_without_histories_does_not_replace_one_of_the_same_version(world):
-    world.open_agent("learner")
-    world.advance_time(120)
-    world.site.crash()
-    later_time = get_report(world, world.hubs[0]).time + 1
-    copy = copy_stored_report(world, world.hubs[0])
-    write_stored_report(world, world.hubs[0], copy, histories={}, time=later_time)  # As a hub of 91a5c58 stores it.
-    restart_hubs(world)
-    assert all("learner" in get_report(world, hub).histories for hub in world.hubs)

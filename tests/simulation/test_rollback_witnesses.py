@@ -8,7 +8,6 @@ import pytest
 
 from replayhub.errors import ConflictError, UnavailableError
 from replayhub.transport.messages.admin import CatchUpCatalog, RemoveHub
-from replayhub.transport.messages.recovery import ExchangeDiskEvidence
 from replayhub.transport.messages.status import ListSegments
 from tests.harness import publish_saved, pull_segments
 from tests.harness.scripted_world import run_script
@@ -65,7 +64,7 @@ def test_state_that_a_site_stored_at_one_hub_reveals_its_rollback_while_that_hub
 
 @pytest.mark.parametrize("world", [5], indirect=True)
 def test_site_starts_at_the_end_of_a_chain_of_hubs_and_the_inquiries_expire(world):
-    hubs, requests = world.hubs, []
+    hubs = world.hubs
     cut_links(world, world.site, hubs[1:])
     for index, hub in enumerate(hubs):
         cut_links(world, hub, hubs[: max(0, index - 1)] + hubs[index + 2 :])
@@ -74,9 +73,7 @@ def test_site_starts_at_the_end_of_a_chain_of_hubs_and_the_inquiries_expire(worl
     publish_saved(world.open_agent())
     world.advance_time(30)
     assert all(world.call_node(hub, ListSegments()).segments for hub in hubs)
-    world.observe_messages(requests.append)
-    world.advance_time(15)
-    assert {len(item.evidence.inquiries) for item in requests if isinstance(item, ExchangeDiskEvidence)} == {0}
+    assert not any(hub.node.catch_up.inquiries for hub in hubs)
 
 
 @pytest.mark.parametrize("world", [3, 4], indirect=True)

@@ -41,7 +41,7 @@ def checkpoints(world):
 
 def test_open_session_accepts_a_retry_but_no_other_load(world, checkpoints):
     request = OpenAgent("learner", "session", checkpoint=checkpoints[0])
-    assert world.call_node(world.site, request).number == world.call_node(world.site, request).number
+    assert world.call_node(world.site, request).ticket == world.call_node(world.site, request).ticket
     with pytest.raises(ConflictError, match="new session ID"):
         world.call_node(world.site, OpenAgent("learner", "session", checkpoint=checkpoints[1]))
     assert world.call_node(world.site, Pull("learner", "session", 1, 1, wait_seconds=5)).deliveries
@@ -59,7 +59,7 @@ def test_restarted_site_loads_a_checkpoint_into_a_session_without_batches(world,
 
 
 @pytest.mark.parametrize("is_rolled_back", [False, True])
-def test_learner_without_a_checkpoint_starts_at_a_site_that_restarted_offline(world, is_rolled_back):
+def test_learner_publishes_and_waits_with_its_rewind_at_a_site_that_restarted_offline(world, is_rolled_back):
     agent = world.open_agent()
     world.site.take_backup()
     segment_ids = sorted(world.add_segments(3))
@@ -72,17 +72,19 @@ def test_learner_without_a_checkpoint_starts_at_a_site_that_restarted_offline(wo
         world.schedule(200, world.network.dropped_pairs.clear)
         restart_site(world)
     agent = world.open_agent()
-    agent.rewind()
-    receipt = agent.publish(create_arrays(), "liver")
-    agent.state_dict()
-    agent.commit()
+    receipt = agent.publish(arrays := create_arrays(), "liver")
+    for operation in agent.rewind, agent.state_dict, agent.commit:
+        with pytest.raises(UnavailableError, match="majority"):
+            operation()
     assert not world.site.node.is_ready
     receipt.wait(400)
+    agent.rewind()
+    agent.publish(arrays, "liver")
     world.advance_time(30)
     assert [(segment.id in segment_ids, segment.redelivered) for segment in agent.pull()] == [(True, True)] * 3
 
 
-def test_rewind_to_now_waits_for_the_rollback_check(world):
+def test_rewind_to_now_waits_for_the_start(world):
     agent = world.open_agent(start="now")
     world.partition_machines([world.site])
     restart_site(world)
@@ -107,21 +109,19 @@ def test_offline_load_at_a_rolled_back_site_outlasts_its_process(world, is_rewin
         if should_restart:
             restart_site(world)
         world.open_agent()
-    assert not world.site.node.is_ready
     world.advance_time(60)
     assert len(list(world.open_agent().pull())) == 3
 
 
 @pytest.mark.parametrize("later_open_count", [0, 14, 15, 20])
-def test_offline_load_from_before_a_snapshot_undoes_no_later_commit(world, later_open_count):
+def test_pending_open_from_before_a_snapshot_undoes_no_later_commit(world, later_open_count):
     world.partition_machines([world.site])
     restart_site(world)
-    world.open_agent().rewind()
-    for _ in range(3):
+    for _ in range(4):
         agent = world.open_agent()
+    world.site.take_backup()
     world.network.dropped_pairs.clear()
     world.advance_time(30)
-    world.site.take_backup()
     for _ in range(later_open_count):
         agent = world.open_agent()
     world.add_segments(2)

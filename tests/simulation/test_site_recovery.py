@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from replayhub.catalog.settings import HubMember
 from replayhub.hub.catalog.removal_syncs import list_synced_removals
 from tests.harness.scripted_world import list_segment_ids, run_script
@@ -15,9 +17,10 @@ async def remove_dead_hub(world, hub, dead_hub):
     await hub.process.start_task(hub.node.author.publish_settings([removal], "admin", "host lost"))
 
 
-def test_site_waits_for_a_hub_that_may_hold_the_last_copy_of_a_removed_hubs_records():
+@pytest.mark.parametrize("hub_count", [4, 6])
+def test_presumption_awaits_a_hub_that_may_hold_the_last_copy_of_a_removed_hubs_records(hub_count):
     async def run_scenario(world):
-        (offline_hub, dead_hub, other_hub, _), site = world.hubs, world.sites[0]
+        (offline_hub, dead_hub, other_hub, *_), site = world.hubs, world.sites[0]
         (pruned_id,) = await world.save_segments(1)
         world.partition_machines([offline_hub, dead_hub, site])
         await asyncio.sleep(10)
@@ -32,14 +35,15 @@ def test_site_waits_for_a_hub_that_may_hold_the_last_copy_of_a_removed_hubs_reco
 
         await remove_dead_hub(world, other_hub, dead_hub)
         await asyncio.sleep(30)
-        assert not site.node.is_ready
-        assert offline_hub.name in site.node.get_status().waiting_for
+        status = site.node.get_status()
+        assert site.node.is_ready == (hub_count == 6)
+        assert offline_hub.name in (status.unread_hubs if site.node.is_ready else status.waiting_for)
 
         offline_hub.start()
-        await world.wait_until(lambda: site.node.is_ready)
+        await world.wait_until(lambda: site.node.is_ready and not site.node.cursors.is_presuming)
         assert list_segment_ids(site) == {upload.id}
 
-    run_script(run_scenario, hub_count=4)
+    run_script(run_scenario, hub_count=hub_count)
 
 
 def test_site_skips_a_hub_that_has_synced_since_the_removal():
@@ -55,11 +59,12 @@ def test_site_skips_a_hub_that_has_synced_since_the_removal():
         await asyncio.sleep(10)
         assert all(list_synced_removals(hub.node.catalog, offline_hub.name) == [dead_hub.name] for hub in other_hubs)
         offline_hub.start()  # R11: until it has answered, the others may have been rolled back.
-        await world.wait_until(lambda: all(hub.node.catch_up.is_complete for hub in other_hubs))
+        await world.wait_until(lambda: all(hub.node.get_hub_state().report_state == "started" for hub in other_hubs))
         offline_hub.crash()
         site.replace_disk()
         site.start()
         await world.wait_until(lambda: site.node and site.node.is_ready)
         assert list_segment_ids(site) == set(segment_ids)
+        assert not site.node.cursors.is_presuming
 
     run_script(run_scenario, hub_count=4)

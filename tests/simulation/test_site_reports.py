@@ -28,6 +28,8 @@ def test_refused_report_is_sent_again_to_a_rebuilt_hub(monkeypatch):
         return get_time() - start_time
 
     monkeypatch.setattr(SiteReports, "handle_store", refuse_or_store)
-    monkeypatch.setattr(SiteReports, "adopt_copy", AsyncMock())  # Only the site may supply the report.
+    monkeypatch.setattr(
+        SiteReports, "adopt_copy", AsyncMock(return_value=False)
+    )  # Only the site may supply the report.
     assert run_script(measure_seconds_until_reported, site_count=1) < 10
     assert errors == []

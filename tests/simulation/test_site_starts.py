@@ -6,15 +6,15 @@ from unittest import mock
 
 import pytest
 
-from replayhub.errors import InvalidRequestError
-from replayhub.hub.quorum.site_starts import MAX_EPOCH_STEP
-from replayhub.node.disk_identity import DiskIdentity
-from replayhub.site.recovery.procedure import SiteRecovery
+from replayhub.errors import InvalidRequestError, PermissionDeniedError
+from replayhub.hub.quorum.site_starts import EPOCH_ALLOWANCE
 from replayhub.site.recovery.seal import Seal
+from replayhub.site.reports.epochs import Epochs
 from replayhub.site.reports.reporter import Reporter
-from replayhub.transport.messages.agent import Commit, GetInitialCheckpoint, OpenAgent, Pull
-from replayhub.transport.messages.quorum import ConfirmSiteEpoch
-from replayhub.transport.messages.safety import DiscardOutbox
+from replayhub.transport.messages.agent import Commit, GetInitialCheckpoint, OpenAgent, Pull, RejectSegment
+from replayhub.transport.messages.quorum import Epoch, SyncSiteState
+from replayhub.transport.messages.replication import StoreSiteReport
+from replayhub.transport.messages.safety import DiscardOutbox, RemoveAgent
 from replayhub.transport.messages.status import GetStatus, ListSegments
 from tests.harness.scripted_world import ScriptedWorld, list_segment_ids, run_script
 from tests.simulation.test_quorum import START_SECONDS, confirm_changes, restart_hub, split_network
@@ -103,6 +103,73 @@ def test_crash_during_a_start_causes_no_recovery(down_count):
     run_script(script, hub_count=6, site_count=1)
 
 
+@pytest.mark.parametrize("fault", FAULTS[:2])
+def test_crash_after_the_confirmation_of_an_epoch_causes_no_presumption(fault):
+    async def script(world):
+        site, has_confirmed = world.sites[0], asyncio.Event()
+
+        async def stall_write(*_arguments):
+            has_confirmed.set()
+            await asyncio.Event().wait()
+
+        await stop_hubs(world, world.hubs[-2:])
+        with mock.patch.object(Epochs, "store_epochs", stall_write):
+            await restart_site(site, fault)
+            assert has_confirmed.is_set()
+        await restart_site(site, "crash")
+        segment_id = await publish_segment(world)
+        assert await pull_flags(world, "a") == {segment_id: False}
+
+    run_script(script, hub_count=6, site_count=1)
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_site_that_dials_one_hub_starts_and_confirms_through_it(fault):
+    async def script(world):
+        site = world.sites[0]
+        site.take_backup()
+        world.network.refused_pairs.update((site.name, hub.name) for hub in world.hubs[1:])
+        await restart_site(site, fault)
+        segment_id = await publish_segment(world)
+        assert await pull_flags(world, "a") == {segment_id: False}
+        assert (await world.create_channel(site).call(RemoveAgent("learner"))).is_confirmed
+
+    run_script(script, hub_count=6, site_count=1)
+
+
+@pytest.mark.parametrize(("down_count", "is_confirmed"), [(2, True), (3, False)])
+def test_rejection_and_removal_say_whether_they_are_confirmed(down_count, is_confirmed):
+    async def script(world):
+        channel, (segment_id,) = world.create_channel(world.sites[0]), await world.save_segments(1)
+        await stop_hubs(world, world.hubs[:down_count])
+        await channel.call(OpenAgent("learner", "a"))
+        for request in RejectSegment("learner", "a", segment_id, "unusable"), RemoveAgent("learner"):
+            assert (await channel.call(request)).is_confirmed == is_confirmed
+
+    run_script(script, hub_count=6, site_count=1)
+
+
+def test_site_sends_each_report_to_a_majority_and_every_hub_stores_it():
+    async def script(world):
+        await asyncio.sleep(10)
+        messages = []
+        world.observe_messages(messages.append)
+        await world.create_channel(world.sites[0]).call(OpenAgent("learner", "a"))
+        await asyncio.sleep(2)
+        assert sum(isinstance(message, StoreSiteReport) for message in messages) == 5
+        assert all(hub.node.reports.list_sites()[0].status.agents for hub in world.hubs)
+
+    run_script(script, hub_count=8, site_count=1)
+
+
+def test_site_may_not_read_the_state_of_another():
+    async def script(world):
+        with pytest.raises(PermissionDeniedError):
+            await world.create_channel(world.hubs[0], "site-0").call(SyncSiteState("site-1", "start"))
+
+    run_script(script)
+
+
 def test_new_site_flags_nothing_while_two_hubs_are_down():
     async def script(world):
         for machine in [*world.hubs[:4], *world.sites]:
@@ -164,7 +231,7 @@ def test_recovery_from_all_hubs_but_one_outranks_the_report_of_an_earlier_epoch(
         channel = world.create_channel(site)
         await split_network(world, *world.hubs[-2:])
         initial_checkpoint = await channel.call(GetInitialCheckpoint("learner"))
-        with mock.patch.object(Reporter, "_send_report", mock.AsyncMock(return_value=[])):
+        with mock.patch.object(Reporter, "_send_report", mock.AsyncMock(return_value={})):
             await restart_site(site, "rebuild")
             await split_network(world, site, report_hub)
         assert await pull_flags(world, "a") == {segment_id: True}
@@ -208,9 +275,7 @@ def test_seal_at_the_hubs_proves_only_the_next_start(monkeypatch):
         await site.process.start_task(site.node.recovery.deposit_seal())
         site.crash(loses_power=True)
         site.take_backup()
-        # Only the epoch remains as evidence of the next process.
-        monkeypatch.setattr(DiskIdentity, "check_stored_state", mock.AsyncMock())
-        monkeypatch.setattr(SiteRecovery, "_is_later_than_disk", lambda *_arguments: False)
+        monkeypatch.setattr(Reporter, "report_if_due", mock.AsyncMock())  # Only the epoch shows the next process.
         await restart_site(site, "crash")
         assert await pull_flags(world, "a") == {segment_id: False}
         site.crash(loses_power=True)
@@ -310,6 +375,7 @@ def test_confirmed_discard_outlasts_the_rebuild_of_the_holders_that_a_site_reads
 def test_hub_refuses_an_epoch_that_could_exhaust_the_numbers():
     async def script(world):
         with pytest.raises(InvalidRequestError, match="exceeds"):
-            await world.create_channel(world.hubs[0], "site-0").call(ConfirmSiteEpoch(MAX_EPOCH_STEP + 1))
+            epoch = Epoch(EPOCH_ALLOWANCE + int(world.hubs[0].node.environment.get_wall_time()) + 60, 0)
+            await world.create_channel(world.hubs[0], "site-0").call(SyncSiteState("site-0", new_epochs=[epoch]))
 
     run_script(script, site_count=1)

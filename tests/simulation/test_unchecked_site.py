@@ -4,7 +4,8 @@ import contextlib
 
 import pytest
 
-from replayhub.errors import AuthenticationError, UnavailableError
+from replayhub.errors import AgentFencedError, AuthenticationError, UnavailableError
+from replayhub.transport.messages.safety import DiscardOutbox
 from replayhub.transport.tokens import hash_token
 from tests.harness import create_arrays, pull_segments
 from tests.harness.blocking_world import MIRROR_SECONDS
@@ -64,25 +65,49 @@ def test_checkpoint_of_an_agent_opened_before_the_rollback_check_covers_the_mirr
     world.site.crash()
     world.site.start()
     agent.commit()
-    assert not world.site.node.is_ready
     agent.load_state_dict(agent.state_dict())
     world.advance_time(30)
     assert not list(agent.pull())
 
 
-def test_running_agent_commits_at_a_site_that_restarted_offline(world):
+def test_running_agent_publishes_and_pulls_at_a_site_that_restarted_offline(world):
     agent = world.open_agent()
-    world.add_segments(2)
-    pull_segments(agent, 2)
+    world.add_segments(3)
+    assert len(list(agent.pull(limit=2))) == 2
     world.partition_machines([world.site])
     world.site.crash()
     world.site.start()
-    agent.load_state_dict(agent.state_dict())
-    agent.commit()
+    with pytest.raises(UnavailableError, match="majority"):
+        agent.commit()
     assert agent.publish(create_arrays(), "liver").status == "queued"
+    assert (list(pull := agent.pull()), pull.pending_count) == ([], 1)
     world.network.dropped_pairs.clear()
     world.advance_time(30)
-    assert not list(agent.pull())
+    agent.commit()
+    assert [segment.redelivered for segment in world.open_agent().pull()] == [False]
+
+
+def test_new_process_publishes_pulls_and_closes_at_a_site_that_restarted_offline(world):
+    world.add_segments(1)
+    world.partition_machines([world.site])
+    world.site.crash()
+    world.site.start()
+    with world.open_agent(auto_commit=True) as agent:
+        assert (list(pull := agent.pull()), pull.pending_count) == ([], 1)
+        assert agent.publish(create_arrays(), "liver").status == "queued"
+    assert not world.site.node.is_ready
+
+
+def test_pending_opens_take_effect_in_their_order(world):
+    running_agent = world.open_agent()
+    world.site.take_backup()
+    world.roll_back_site()
+    replaced_agent, successor = world.open_agent(), world.open_agent()
+    assert not world.site.node.is_ready
+    for agent in running_agent, replaced_agent:
+        with pytest.raises(AgentFencedError):
+            agent.commit()
+    successor.commit()
 
 
 def test_publication_with_a_replaced_agent_token_is_not_uploaded_after_a_rollback(world):
@@ -124,3 +149,31 @@ def test_dataset_yields_no_pruned_rows_before_the_rollback_check(world):
     world.roll_back_site(offline_seconds=60)
     with pytest.raises(UnavailableError):
         next(batches)
+
+
+def test_replaced_agent_token_deletes_no_queued_segment_after_a_rollback(world):
+    site = world.site
+    world.partition_machines([site])
+    segment_id = world.open_agent().publish(create_arrays(), "liver").segment_id
+    world.run_coroutine(site.node.agent_tokens.record_current(site.node.options.agent_token_hash), site)
+    site.take_backup()
+    world.run_coroutine(site.node.agent_tokens.record_current(hash_token("replacement")), site)
+    world.roll_back_site()
+    with contextlib.suppress(AuthenticationError, UnavailableError):
+        world.call_node(site, DiscardOutbox([segment_id]))
+    assert segment_id in site.disk.durable.names
+
+
+def test_rollback_that_no_hub_can_reveal_delivers_no_segment_twice_as_unseen(world):
+    world.add_segments(1)
+    list(world.open_agent("prefetcher").pull())
+    agent = world.open_agent()
+    world.advance_time(7)
+    world.partition_machines([world.site])
+    world.site.take_backup()
+    [_segment] = agent.pull()
+    agent.commit()
+    world.roll_back_site()
+    world.network.dropped_pairs.clear()
+    world.advance_time(30)
+    assert [segment.id for segment in world.open_agent().pull() if not segment.redelivered] == []

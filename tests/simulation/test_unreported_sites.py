@@ -23,7 +23,7 @@ def list_problems(world, monkeypatch):
 def test_status_names_a_site_that_cannot_finish_its_recovery(world, monkeypatch, wait_seconds):
     site, hub_node = world.site, world.hubs[0].node
     world.reissue_site_token()
-    world.network.refused_pairs.update((site.name, hub.name) for hub in world.hubs[1:])
+    world.partition_machines([site, world.hubs[0]])
     site.replace_disk()
     site.start()
     world.advance_time(wait_seconds)

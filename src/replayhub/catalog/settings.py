@@ -168,19 +168,9 @@ class SiteAccess(Setting, frozen=True, kw_only=True):
 
 
 class SiteRegistration(Setting, frozen=True, kw_only=True):
-    """States that a site may have handed segments to agents (R16)."""
+    """States that a site has started, so its reports are due."""
 
     disk_generation: int
-
-
-class SiteEpoch(Setting, frozen=True, kw_only=True):
-    """Orders a site's starts from a majority (Q3). After a recovery, `number` is its `recovery_count`."""
-
-    number: int
-
-    @property
-    def finality(self) -> int:
-        return self.number
 
 
 class ColumnSchema(msgspec.Struct, frozen=True):
@@ -254,7 +244,6 @@ AnySetting = (
     | RetentionLimit
     | Credential
     | SiteRegistration
-    | SiteEpoch
 )
 HUB_BOOTSTRAP_TYPES = (HubMember, VoterSet, Credential, RenewedToken, SiteAccess)  # Needed before a hub's first sync.
 S = TypeVar("S", bound=Setting)

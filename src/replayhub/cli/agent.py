@@ -8,6 +8,7 @@ import msgspec
 from replayhub.cli import options
 from replayhub.cli.output import format_json, format_table, print_result, require_confirmation
 from replayhub.cli.status import AGENT_HEADER, generate_agent_rows
+from replayhub.client.confirmation import UNCONFIRMED_REPORT_NOTE
 from replayhub.client.connection import NodeConnection
 from replayhub.client.health import collect_status
 from replayhub.client.network import NetworkClient
@@ -81,5 +82,6 @@ def remove_agent(name: str, kit_path: Path, is_confirmed: bool, timeout_seconds:
     connection = NodeConnection.from_agent_kit(kit_path, timeout_seconds)
     if not is_confirmed:
         require_confirmation(f"Remove agent {name} and its committed cursor? This cannot be undone.")
-    connection.call(RemoveAgent(name))
-    print_result({"name": name, "state": "removed"}, f"Removed agent {name}.", as_json=as_json)
+    is_stored = connection.call(RemoveAgent(name)).is_confirmed
+    text = f"Removed agent {name}." + ("" if is_stored else f"\n{UNCONFIRMED_REPORT_NOTE}")
+    print_result({"name": name, "state": "removed", "is_confirmed": is_stored}, text, as_json=as_json)

@@ -6,7 +6,7 @@ import click
 
 from replayhub.cli import options
 from replayhub.cli.output import print_result, require_confirmation
-from replayhub.client.confirmation import confirm_changes
+from replayhub.client.confirmation import UNCONFIRMED_REPORT_NOTE, confirm_agent_token, confirm_changes
 from replayhub.deployment.config import NodeDirectory
 from replayhub.errors import ConfigurationError
 from replayhub.transport.kit import load_kit
@@ -41,13 +41,17 @@ def reissue_kit(
     if not is_confirmed:
         require_confirmation(f"Replace the token in {kit_path}? Every copy of this kit stops working.")
     hub = None
+    result: dict[str, object] = {"kit": kit_path, "role": role}
     if role == "agent":
         reissue.reissue_agent_kit(directory, address)
+        result["is_confirmed"] = confirm_agent_token(kit_path)
     else:
         hub = reissue.reissue_operator_kit(kit_path, reason, timeout_seconds)
     text = f"{kit_path} has a new token. Replace its copies and backups."
     if address:
         text += f"\nIf 'listen' in site.toml does not cover {address}, change it and restart the site."
-    print_result({"kit": kit_path, "role": role}, text, as_json=as_json)
+    if result.get("is_confirmed") is False:
+        text += f"\n{UNCONFIRMED_REPORT_NOTE}"
+    print_result(result, text, as_json=as_json)
     if hub:
         confirm_changes(hub)

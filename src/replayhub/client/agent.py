@@ -84,9 +84,14 @@ class Agent:
         self._channel = SessionChannel(self._connection, self._session, auto_commit=auto_commit)
         self._unconfirmed = UnconfirmedSegments(self._connection)
         self._read_ahead = ReadAhead()
-        if start is not None and has_cursor(self._connection, name):
+        is_resumed = start is not None and has_cursor(self._connection, name)
+        if is_resumed:
             logger.warning("Agent %s resumes from its existing cursor. Call rewind() to apply start=%r.", name, start)
-        self._channel.open_session()
+        if self._start == "all" or is_resumed:
+            with self._channel.skip_before_start():
+                self._channel.open_session()
+        else:
+            self._channel.open_session()  # A pending open would apply `start` to a later catalog.
 
     def __enter__(self) -> Self:
         return self
@@ -187,12 +192,16 @@ class Agent:
         """Mark everything that was yielded or published as learned, durably."""
         self._channel.commit()
 
-    def reject(self, segment_id: str, reason: str) -> None:
-        """Never deliver this segment to this agent or sample it for its readers again, even after a crash or a load."""
+    def reject(self, segment_id: str, reason: str) -> bool:
+        """Never deliver this segment to this agent or sample it for its readers again, even after a crash or a load.
+
+        Return whether a majority of the hubs stores the rejection, so that it outlasts a loss of the site's disk.
+        """
         segment_id, reason = validate_segment_id(segment_id), normalize_reason(str(reason))
         with self._channel.hold_session():
             result = self._channel.call(lambda: RejectSegment(self.name, self._session.id, segment_id, reason))
             self._session.mark_rejected(segment_id, result)
+        return result.is_confirmed
 
     def state_dict(self) -> dict[str, Any]:
         """Return a small, JSON-safe cursor that covers everything committed, yielded or published."""

@@ -63,6 +63,7 @@ class NodeConnection:
     timeout_seconds: float
     logs_retries: bool = False  # Log one warning for a call that still fails after RETRY_WARNING_SECONDS.
     kit_path: Path | None = None  # Absolute. Set by `from_agent_kit`.
+    final_errors: tuple[type[UnavailableError], ...] = ()  # These are not retried.
 
     @classmethod
     def from_agent_kit(cls, kit_path: str | os.PathLike[str], timeout_seconds: float) -> "NodeConnection":
@@ -89,7 +90,7 @@ class NodeConnection:
             try:
                 return attempt()
             except UnavailableError as error:
-                if not deadline.remaining_seconds:
+                if not deadline.remaining_seconds or isinstance(error, self.final_errors):
                     raise
                 if time.monotonic() >= warning_time:
                     logger.warning("%s Retrying for up to %.0f s.", error, deadline.remaining_seconds)

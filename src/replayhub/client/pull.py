@@ -18,6 +18,7 @@ from replayhub.transport.messages.agent import MAX_PULL_BATCH_SIZE, CountPending
 from replayhub.transport.messages.reader import LocateSegment
 
 BATCH_SECONDS = 0.1  # Of the learner's time, in a pull that is likely to end early.
+START_POLL_SECONDS = 0.1
 INITIAL_LOOKAHEAD_COUNT = 3
 STAGES = ("site", "download", "idle", "read", "learner")
 
@@ -71,7 +72,8 @@ class PullIterator(Iterator[Segment]):
                 if session.pull_number != self._pull_number:
                     raise StopIteration  # A later pull has taken over what this one has not yielded.
                 self._timer.start_stage("site")
-                self._channel.open_session()  # An interrupted load must discard the unyielded deliveries first.
+                if session.committed:  # An interrupted load must discard the unyielded deliveries first.
+                    self._channel.open_session()
                 segment = next(self._segments)
                 if not self._yielded_count:
                     self._first_yield_time = time.monotonic()
@@ -120,7 +122,7 @@ class PullIterator(Iterator[Segment]):
                     break
                 if is_stalled and not has_yielded and not deadline.remaining_seconds:
                     self._session.timed_out_ids = unreadable_ids
-                    self.pending_count = len(unreadable_ids) + self._channel.call(self._create_count_request)
+                    self.pending_count = len(unreadable_ids) + self._count_pending()
                     break
             if unreadable_ids and not has_yielded:
                 time.sleep(min(MAX_RETRY_SECONDS, self._get_poll_seconds(deadline)))
@@ -136,6 +138,11 @@ class PullIterator(Iterator[Segment]):
     def _get_poll_seconds(self, deadline: Deadline) -> float:
         return min((self._wait if self._is_waiting else deadline).poll_seconds, self._end.remaining_seconds)
 
+    def _count_pending(self) -> int:
+        with self._channel.skip_before_start():
+            return self._channel.call(self._create_count_request)
+        return self._channel.connection.call(self._session.add_evidence(self._create_count_request()))
+
     def _create_count_request(self) -> CountPending:
         session, options = self._session, self._options
         return CountPending(session.agent_name, session.id, options.tasks, options.sites, session.include_own)
@@ -144,8 +151,13 @@ class PullIterator(Iterator[Segment]):
         """Add the next batch to the unyielded deliveries."""
         if self._session.is_full:
             return PullBatch([], is_finished=False, next_batch_number=0)
-        self._channel.checkpoint_if_needed()
-        batch = self._channel.call(lambda: self._create_request(deadline))
+        batch = None
+        with self._channel.skip_before_start():
+            self._channel.checkpoint_if_needed()
+            batch = self._channel.call(lambda: self._create_request(deadline))
+        if batch is None:
+            time.sleep(min(START_POLL_SECONDS, self._get_poll_seconds(deadline)))
+            return PullBatch([], is_finished=False, next_batch_number=0)
         self._session.receive_batch(batch)
         self._lost_count = batch.lost_count
         self._timer.reassign_seconds("download", batch.download_seconds, batch.source_names)
@@ -217,6 +229,6 @@ class PullIterator(Iterator[Segment]):
         if data and has_lease(channel, delivery):
             return data
         timeout_seconds = clamp_socket_timeout(self._options.timeout_seconds, MIN_READ_TIMEOUT_SECONDS)
-        request = LocateSegment(delivery.segment.id, self._session.agent_name, self._session.id)
+        request = LocateSegment(delivery.segment.id, self._session.agent_name, self._session.ticket)
         located = channel.call(request, timeout_seconds)
         return data or read_segment(channel, located, timeout_seconds)

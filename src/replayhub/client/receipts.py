@@ -196,10 +196,8 @@ def publish_segment(
     if learner:
         learner.mark_published(segment.id)
     deadline = Deadline(connection.timeout_seconds)
-    session_id = learner.session.id if learner else None
-    upload = Upload(
-        segment.id, segment.size, agent_name, is_incompressible=is_incompressible(segment), session=session_id
-    )
+    ticket = learner.session.ticket if learner else ""
+    upload = Upload(segment.id, segment.size, agent_name, is_incompressible=is_incompressible(segment), ticket=ticket)
     timer.start_stage("queue")
     receipt_id = None
     with contextlib.suppress(SegmentPrunedError):  # The receipt reports it, as it does for a later prune.

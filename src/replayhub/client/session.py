@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from replayhub.transport.messages.agent import (
     MAX_PULL_BATCH_SIZE,
@@ -13,11 +13,11 @@ from replayhub.transport.messages.agent import (
     GetBacklog,
     OpenAgent,
     OpenedCheckpoint,
-    OpenNumber,
     Pull,
     PullBatch,
     RejectResult,
     ReportProgress,
+    SessionRequest,
     SkipBacklog,
     Start,
 )
@@ -26,6 +26,7 @@ from replayhub.transport.messages.status import MAX_REJECTION_COUNT
 from replayhub.transport.messages.sync import DiskVersion
 
 ProgressRequest = TypeVar("ProgressRequest", Commit, CreateCheckpoint, GetBacklog)
+AnyRequest = TypeVar("AnyRequest", bound=SessionRequest[Any])
 
 
 class ClientSession:
@@ -47,10 +48,10 @@ class ClientSession:
         self._unseen_ids: dict[str, None] = {}  # The latest that were returned without `redelivered`.
         self._unloaded_ids: set[str] = set()  # Those of `published_ids` that precede the pending load.
         self.witnessed_disk: DiskVersion | None = None
+        self.ticket = ""  # Of the latest open or load (Q5).
         self.pull_number = 0
         self.include_own = True  # See `Pull`. False for a command whose publications have no session.
         self._rejected_ids: dict[str, None] = {}  # The latest, in case the site loses them before a hub has them.
-        self._open_number: OpenNumber | None = None
         self._batch_number = 1
         self._create_id = create_id
 
@@ -64,10 +65,15 @@ class ClientSession:
         """Replace a session that the site has lost. This process knows its progress better than the hubs do."""
         self._unloaded_ids = set()
         self.published_ids.update(dict.fromkeys(self._reported_ids))
-        self._begin_open(self.committed, self.uncommitted_ids, self.yielded)
+        self._begin_open(self.committed, self.uncommitted_ids, self.yielded, is_resumed=True)
 
     def _begin_open(
-        self, checkpoint: Checkpoint | None, yielded_ids: Iterable[str] = (), yielded: Checkpoint | None = None
+        self,
+        checkpoint: Checkpoint | None,
+        yielded_ids: Iterable[str] = (),
+        yielded: Checkpoint | None = None,
+        *,
+        is_resumed: bool = False,
     ) -> None:
         self.pending_open = OpenAgent(
             self.agent_name,
@@ -77,11 +83,11 @@ class ClientSession:
             yielded_ids=[segment_id for segment_id in yielded_ids if segment_id not in self.unyielded],
             yielded=yielded,
             rejected_ids=list(self._rejected_ids),
-            previous_number=self._open_number,
+            is_resumed=is_resumed,
         )
 
     def complete_open(self, request: OpenAgent, committed: OpenedCheckpoint) -> None:
-        self.witnessed_disk, self._open_number = committed.disk, committed.number
+        self.witnessed_disk, self.ticket = committed.disk, committed.ticket
         self.unyielded.clear()
         self._reported_ids, self._returned_ids = [], []
         for segment_id in list(self._unloaded_ids):
@@ -90,6 +96,11 @@ class ClientSession:
         self.yielded, self.uncovered_count = request.yielded, len(request.yielded_ids)
         self._batch_number = 1
         self.id, self.committed, self.pending_open = request.session, committed, None
+
+    def add_evidence(self, request: AnyRequest) -> AnyRequest:
+        """Show the site what it may have lost with its disk."""
+        request.witnessed_disk, request.ticket = self.witnessed_disk, self.ticket
+        return request
 
     @property
     def is_full(self) -> bool:

@@ -3,11 +3,12 @@
 import contextlib
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from dataclasses import replace
 
 from replayhub.client.connection import NodeConnection, clamp_socket_timeout
 from replayhub.client.session import ClientSession
-from replayhub.errors import AgentFencedError, InvalidRequestError, NotFoundError, UnavailableError
+from replayhub.errors import AgentFencedError, InvalidRequestError, NotFoundError, SiteStartingError, UnavailableError
 from replayhub.transport.messages.agent import (
     Commit,
     CreateCheckpoint,
@@ -24,6 +25,7 @@ class SessionChannel:
         self.connection = connection
         self.session = session
         self.is_closed = False
+        self._retrying = connection
         self._lock = threading.RLock()
         self._auto_commit = auto_commit
         self._process_id = os.getpid()
@@ -40,13 +42,23 @@ class SessionChannel:
         self.check_usable()  # After a fork, the lock may belong to a thread that no longer exists.
         return self._lock
 
+    @contextlib.contextmanager
+    def skip_before_start(self) -> Iterator[None]:
+        """Q3: leave the context at a request that would wait for the site's start. An open stays pending."""
+        with self.hold_session(), contextlib.suppress(SiteStartingError):
+            previous, self._retrying = self._retrying, replace(self.connection, final_errors=(SiteStartingError,))
+            try:
+                yield
+            finally:
+                self._retrying = previous
+
     def open_session(self) -> None:
         self.check_usable()
         if self._fence_message is not None:
             raise AgentFencedError(self._fence_message)
         if request := self.session.pending_open:
             try:
-                self.session.complete_open(request, self.connection.retry(lambda: self._send_open(request)))
+                self.session.complete_open(request, self._retrying.retry(lambda: self._send_open(request)))
             except InvalidRequestError:
                 self.session.pending_open = None  # The site refused it, so the previous session still applies.
                 raise
@@ -55,10 +67,9 @@ class SessionChannel:
                 raise
 
     def _send_open(self, request: OpenAgent) -> OpenedCheckpoint:
-        request.witnessed_disk = self.session.witnessed_disk
         channel, timeout_seconds = self.connection.channel, clamp_socket_timeout(self.connection.timeout_seconds)
         request.disk_generation = channel.call(GetDiskGeneration(), timeout_seconds)
-        return channel.call(request, timeout_seconds)
+        return channel.call(self.session.add_evidence(request), timeout_seconds)
 
     def call(self, create_request: Callable[[], SessionRequest[R]]) -> R:
         with self.hold_session():
@@ -82,13 +93,12 @@ class SessionChannel:
         self.check_usable()
         self.session.mark_published(segment_id)
         if len(self.session.published_ids) % MAX_BATCH_ID_COUNT == 0:  # Bounds the memory of an agent that never pulls.
-            with contextlib.suppress(UnavailableError, AgentFencedError):
+            with contextlib.suppress(UnavailableError, AgentFencedError), self.skip_before_start():
                 self._store_progress()
 
     def _send_request(self, request: SessionRequest[R]) -> R:
-        request.witnessed_disk = self.session.witnessed_disk
         try:
-            return self.connection.call(request)
+            return self._retrying.call(self.session.add_evidence(request))
         except AgentFencedError as error:
             self._fence_message = str(error)
             raise
@@ -107,5 +117,7 @@ class SessionChannel:
             self.session.complete_checkpoint(self.call(lambda: self.session.describe_progress(CreateCheckpoint)))
 
     def commit_if_automatic(self) -> None:
+        """A learner that has only published keeps running before the site's start. Its next commit covers that."""
         if self._auto_commit:
-            self.commit()
+            with contextlib.nullcontext() if self.session.uncommitted_ids else self.skip_before_start():
+                self.commit()

@@ -145,7 +145,7 @@ def list_unapplied_options(
 def _complete_directory(
     path: Path, network: Network, site: SiteEntry, token: str, config_keys: dict[str, str | None]
 ) -> None:
-    # R16: this name may have served agents from another disk, so the node asks the hubs before it serves any.
+    # Q6: this name may have served agents from another disk, so the node asks the hubs before it serves any.
     initialize_data_directory(NodeDirectory(path).data_path, needs_recovery=True)
     with tempfile.TemporaryDirectory(prefix=".", dir=path) as temporary_directory:
         staged_path = Path(temporary_directory, "site")

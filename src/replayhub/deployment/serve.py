@@ -287,7 +287,7 @@ class _NodeProcess:
     def _quarantine_database(self) -> Path:
         """Rename a damaged database, so that the node recovers with an empty one. No segment file is touched."""
         data, is_hub = self._data, self._ownership.is_hub
-        data.marker.mark_stale()  # R12, R16: first, so that the node recovers even after a crash between the renames.
+        data.marker.mark_stale()  # R12, Q7: first, so that the node recovers even after a crash between the renames.
         return self._damaged_database.quarantine_files(
             data.database_path, data.marker.read_commit_count(), is_hub=is_hub
         )

@@ -9,7 +9,7 @@ import msgspec
 
 from replayhub.catalog.settings import Setting
 from replayhub.catalog.vectors import count_missing
-from replayhub.concurrency import gather_all, repeat_forever
+from replayhub.concurrency import repeat_forever
 from replayhub.errors import UnavailableError
 from replayhub.hub.auth.authentication import Authenticator
 from replayhub.hub.auth.authorization import act_for_principal
@@ -20,8 +20,8 @@ from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.catalog.removal_syncs import RemovalSyncs
 from replayhub.hub.membership import changes
 from replayhub.hub.quorum.quorum_sync import QuorumSync
+from replayhub.hub.quorum.site_transfer import SiteTransfer
 from replayhub.hub.quorum.voter_changes import VoterChanges
-from replayhub.hub.recovery.disk_gossip import DiskGossip
 from replayhub.hub.recovery.readiness import Readiness
 from replayhub.hub.replicas.index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas.scrub import LISTING_RETRY_SECONDS, Scrubber
@@ -103,7 +103,6 @@ class Hub(Node):
             self.name, self.catalog, self.links, self.disk, self.drain_seal, self.sync.get_reported_removals
         )
         self.quorum = QuorumSync(self.name, self.catalog, self.links, self.disk)
-        self.voter_changes = VoterChanges(self.name, self.catalog, self.quorum, self.author, environment.create_nonce)
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.name, self.catalog.settings, self.replicas)
@@ -124,8 +123,18 @@ class Hub(Node):
         self.task_monitor = TaskMonitor()
         self.reports = SiteReports(self, self.author)
         self.report_copier = ReportReplicator(self, self.reports, lambda: self.quorum.has_complete_read)
-        self.readiness = Readiness(self, self.scrubber.adopt_all_files, self._restore_site_data)
-        self.disk_gossip = DiskGossip(self, self.sync.check_peer_access)
+        self.site_transfer = SiteTransfer(
+            self.name, self.catalog.settings, self.links, self.reports, self.report_copier
+        )
+        self.voter_changes = VoterChanges(
+            self.name,
+            self.catalog,
+            self.quorum,
+            self.author,
+            environment.create_nonce,
+            self.site_transfer.transfer_states,
+        )
+        self.readiness = Readiness(self, self.scrubber.adopt_all_files, self.report_copier.restore_reports)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
         self.retention = enforcer.Retention(
@@ -150,7 +159,6 @@ class Hub(Node):
             self.links.run_for_each(self.removal_syncs.track_peer),
             self.links.run_for_each(self.report_copier.follow_peer),
             repeat_forever(self.catch_up.relay_inquiries),
-            self.disk_gossip.run(),
             self.readiness.complete_startup(),
             repeat_forever(self.quorum.complete_start),
             repeat_forever(self.voter_changes.update_voters),
@@ -171,15 +179,12 @@ class Hub(Node):
             *(repeat_forever(self.evictor.evict_next_batch) for _ in range(EVICTION_CONCURRENCY)),
             *(repeat_forever(self.moves.move_next) for _ in range(MOVE_CONCURRENCY)),
             repeat_forever(
-                lambda: self.membership.advance_departures(self.report_copier), changes.DRAIN_CHECK_INTERVAL_SECONDS
+                lambda: self.membership.advance_departures(self.site_transfer), changes.DRAIN_CHECK_INTERVAL_SECONDS
             ),
             repeat_forever(self.reads.cache_filler.trim_cache),
             repeat_forever(self.offloader.offload_next_batch, OFFLOAD_INTERVAL_SECONDS),
             repeat_forever(self.retention.enforce_cap, enforcer.CHECK_INTERVAL_SECONDS),
         ]
-
-    async def _restore_site_data(self) -> None:
-        await gather_all(self.report_copier.restore_reports(), self.disk_gossip.restore_states())
 
     def list_admission_pools(self) -> list[AdmissionPool]:
         return [*super().list_admission_pools(), *self.upload_requests.pools, *self.reads.pools]

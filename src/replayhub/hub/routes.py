@@ -41,7 +41,7 @@ def create_routes(hub: "Hub") -> dict[type[Request[Any]], Route]:
         hub.scheduler,
         hub.environment.run_blocking,
     )
-    starts = SiteStarts(hub.catalog, hub.disk, hub.quorum, hub.author, hub.reports, hub.report_copier)
+    starts = SiteStarts(hub.catalog, hub.links, hub.reports, hub.get_hub_state, hub.start_task)
     serve = functools.partial(_create_serving_route, hub)
     return {
         batch.ReadSegmentBatch: Route(HUBS + SITES, batches.handle_read, needs_readiness=False),
@@ -50,9 +50,6 @@ def create_routes(hub: "Hub") -> dict[type[Request[Any]], Route]:
         sync.GetRecords: serve(HUBS + SITES, catalog.handle_get_records),
         sync.GetRangeHashes: serve(HUBS + SITES, catalog.handle_get_range_hashes),
         recovery.GetRemovalSync: Route(SITES, hub.removal_syncs.handle_get),
-        recovery.SwapDiskState: Route(SITES, hub.disk_gossip.states.handle_swap),
-        recovery.RelayDiskInquiry: Route(SITES, hub.disk_gossip.handle_inquiry),
-        recovery.ExchangeDiskEvidence: Route(HUBS, hub.disk_gossip.handle_exchange),
         replication.SurveyReplicas: Route(HUBS, hub.surveyor.handle_survey),
         replication.VouchForReplicas: Route(HUBS, hub.handle_vouch),
         replication.CreateAdd: Route(HUBS, hub.uploads.delegated_adds.handle_create_add),
@@ -62,9 +59,9 @@ def create_routes(hub: "Hub") -> dict[type[Request[Any]], Route]:
         replication.ListUnavailableSegments: serve(HUBS + SITES + OPERATORS, hub.unavailable_lists.handle_list),
         quorum.JoinQuorum: Route(HUBS, hub.quorum.handle_join),
         quorum.ConfirmChanges: Route(OPERATORS, hub.quorum.handle_confirm, needs_readiness=False),
-        quorum.ReadSiteState: serve(SITES, starts.handle_read),
+        quorum.SyncSiteState: serve(HUBS + SITES, starts.handle_sync),
         quorum.StoreSeal: serve(SITES, starts.handle_store_seal),
-        quorum.ConfirmSiteEpoch: serve(SITES, starts.handle_confirm_epoch),
+        quorum.CopySiteEpochs: Route(HUBS, hub.report_copier.handle_copy_epochs, needs_readiness=False),
         ConfirmCurrentCaps: Route(HUBS, hub.retention.caps.handle_confirm_caps),
         PrepareCapPrune: Route(HUBS, hub.retention.quorum.handle_prepare),
         AcceptCapPrune: Route(HUBS, hub.retention.handle_accept_prune),
@@ -75,7 +72,8 @@ def create_routes(hub: "Hub") -> dict[type[Request[Any]], Route]:
         AnnounceRelay: serve(SITES, hub.relays.handle_announce),
         ListRelays: serve(SITES, hub.relays.handle_list),
         replication.RegisterSite: serve(SITES, hub.reports.handle_register),
-        replication.StoreSiteReport: serve(SITES, hub.reports.handle_store),
+        replication.StoreSiteReport: serve(SITES, starts.handle_store_report),
+        replication.ForwardSiteReport: Route(HUBS, starts.handle_forwarded_report),
         replication.GetSiteReport: Route(SITES, hub.reports.handle_get),
         replication.ListReportStamps: Route(HUBS, hub.reports.handle_list_stamps, needs_readiness=False),
         replication.CopySiteReport: Route(HUBS, hub.reports.handle_copy, needs_readiness=False),

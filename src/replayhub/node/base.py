@@ -30,7 +30,6 @@ from replayhub.node.listing import list_page
 from replayhub.node.prune_cleanup import PruneCleanup
 from replayhub.node.range_downloader import RangeDownloader
 from replayhub.node.range_uploader import RangeUploader
-from replayhub.node.rollback_check import RollbackCheck
 from replayhub.segment.stored_file import StoredFileVerifier
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.cache import FREE_SPACE_CHECK_INTERVAL_SECONDS, SegmentCache
@@ -72,7 +71,6 @@ class Node(abc.ABC):
         self.group_index = GroupIndex(self.catalog)
         self.links = HubLinks(environment, self.catalog, name)
         self.disk = DiskIdentity(environment, self.links.changed)
-        self.rollback_check = RollbackCheck(self.disk, self.links)
         self.clock = NetworkClock(name, environment.get_wall_time, self.links)
         self.drain_seal = DrainSeal(self.database, self.disk)
         self.follower = CatalogFollower(self.catalog, self.drain_seal, self.get_hub_state, environment.get_wall_time)
@@ -160,10 +158,6 @@ class Node(abc.ABC):
     def check_ready(self) -> None:
         if reason := self.get_not_ready_reason():
             raise UnavailableError(f"{self.name} {reason}.")
-
-    def check_not_recovering(self) -> None:
-        if self.disk.is_recovering:
-            self.check_ready()
 
     async def handle_ping(self, _principal: Principal, _request: Ping) -> Empty:
         return Empty()

@@ -1,21 +1,13 @@
-"""Whether this node's disk can be trusted to hold all that the node has acknowledged (R12, R16).
+"""Whether this node's disk can be trusted to hold all that the node has acknowledged (R12, Q7).
 
 The disk records the commit count at which each of its processes started. So it can tell whether a version that another
 node has seen belongs to its own history, or to a branch that a rollback has discarded. Commit counts alone cannot: a
 rolled-back disk reaches the same counts again.
 
-A rollback that keeps `marker` valid is found only if a hub that answers has seen the later state. Such rollbacks are
-snapshots, directories that were moved back, and in-place restores of a backup taken within 0.25 s of a killed node's
-last commit. On a file system without birth times, so is a copy that gets the same inode numbers. Every reachable hub
-sees each start and recovery. A site's best hub sees its commits within about 1 s, and that hub's peers 1 s later. A
-hub's peers store its state within about 1 s of a change to its records or replicas. So a site misses a rollback only if
-no hub saw the later state, or if just one did, has reached no fully joined peer since, and does not answer. The site
-recovers when that hub returns, or when a running agent shows it the later state. After 1,000 offline starts, only
-commit counts are compared.
-
-A site asks all hubs but one, or else starts from a majority. A hub asks all others. Hubs relay the question to hubs
-that the node cannot reach. An added hub that has yet to join does not delay a site's check. It delays a hub's until it
-starts.
+Some rollbacks keep `marker` valid: snapshots, directories that were moved back, and in-place restores of a backup taken
+within 0.25 s of a killed node's last commit. On a file system without birth times, so does a copy that gets the same
+inode numbers. A site finds them by its seal (Q7). A hub finds them only if a peer has seen its later state. A running
+node recovers whenever it is shown a later state. After 1,000 offline starts, only commit counts are compared.
 
 The check of the owner misses foreign data that names no owner because release 0.1.0 wrote it, if it is a hub's files
 beside a damaged database (they stay unlisted, and fail `status --check`), if it is only a site's `segments/` beside a
@@ -32,7 +24,6 @@ from msgspec.structs import replace
 
 from replayhub.concurrency import Signal
 from replayhub.node.environment import Environment
-from replayhub.transport.messages.recovery import MAX_SUPERSEDED_COUNT, DiskState
 from replayhub.transport.messages.sync import DiskVersion
 
 logger = logging.getLogger(__name__)
@@ -40,6 +31,7 @@ logger = logging.getLogger(__name__)
 KEY_BYTES = 32
 MAC_BYTES = 12
 MAX_START_COUNT = 1000
+MAX_SUPERSEDED_COUNT = 64
 
 
 class _Start(msgspec.Struct, frozen=True, array_like=True):
@@ -89,19 +81,16 @@ class DiskIdentity:
         """Return whether a hub has shown a generation with which no process of this disk started."""
         return not all(map(self.has_started_with, self._state.superseded_generations))
 
-    def is_first_process(self) -> bool:
-        """Return whether neither this disk nor a hub has shown an earlier process of this node."""
-        return len(self._state.starts) == 1 and not self.has_replaced_disk()
-
     def has_started_with(self, generation: int) -> bool:
         """Return whether a process, this one included, found `generation` on this disk at its start."""
         return any(start.generation == generation for start in self._state.starts)
 
+    def has_run(self, incarnation: int) -> bool:
+        """Return whether the process `incarnation` started on this disk, and not on a copy that is lost."""
+        return any(start.incarnation == incarnation for start in self._state.starts)
+
     def get_version(self) -> DiskVersion:
         return self._create_version(self._incarnation, self._database.commit_count)
-
-    def get_state(self) -> DiskState:
-        return DiskState(self.get_version(), self._state.superseded_generations)
 
     def _create_version(self, incarnation: int, commit_count: int) -> DiskVersion:
         mac = blake3(f"{incarnation}:{commit_count}".encode(), key=self._state.key).digest(MAC_BYTES)
@@ -139,30 +128,30 @@ class DiskIdentity:
             and witnessed.generation == self.generation
             and self._is_authentic(witnessed)  # Otherwise any site could take a hub out of service.
         ):
-            await self.check_stored_state(DiskState(witnessed, []), witness_name)
+            await self.check_stored_state(witnessed, witness_name)
 
-    async def check_stored_state(self, stored: DiskState, witness_name: str) -> None:
+    async def check_stored_state(self, stored: DiskVersion, witness_name: str) -> None:
         """Start to recover unless this disk, or one of its recoveries, accounts for a state that a hub has stored."""
-        generation = stored.version.generation
-        if self.contains_version(stored.version) or generation in self._state.superseded_generations:
+        generation = stored.generation
+        if self.contains_version(stored) or generation in self._state.superseded_generations:
             return
         # A recovery in progress began in this process, so after the one that was seen. It accounts for that one too.
         if not self.is_recovering or generation == self.generation:
             self._mark_recovering(f"{witness_name} has seen a later state of its disk")
-        self._supersede_generations([*stored.superseded_generations, generation])
+        self._supersede_generations([generation])
         await self.save()
 
     async def begin_recovery(self, cause: str) -> None:
         self._mark_recovering(cause)
         await self.save()
 
-    async def finish_recovery(self, generation: int, previous_recovery_count: int = 0) -> None:
+    async def finish_recovery(self, generation: int) -> None:
         """End the recovery that began with `generation`, unless another one has begun since.
 
         Everything that the recovery fetched is already durable. If this write is lost, the node only recovers again.
         """
         if generation == self.generation:
-            recovery_count = max(self.recovery_count, previous_recovery_count) + 1
+            recovery_count = self.recovery_count + 1
             self._state = replace(self._state, is_recovering=False, recovery_count=recovery_count)
             logger.info("Recovery is complete.")
             self._changed.notify()

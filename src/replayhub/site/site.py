@@ -3,14 +3,14 @@
 import contextlib
 import functools
 import math
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from replayhub.catalog.records import Add
 from replayhub.catalog.settings import HubMember, Role, TaskColumns
 from replayhub.concurrency import repeat_forever
-from replayhub.errors import InvalidRequestError, UnavailableError
+from replayhub.errors import InvalidRequestError, SiteStartingError, UnavailableError
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
 from replayhub.node.environment import Environment
@@ -46,17 +46,18 @@ from replayhub.site.outbox.save_stages import SaveStageLog
 from replayhub.site.outbox.unchecked_publications import UncheckedPublications
 from replayhub.site.outbox.upload_policy import Egress
 from replayhub.site.outbox.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
-from replayhub.site.recovery.procedure import SiteRecovery, is_registered
+from replayhub.site.recovery.procedure import SiteRecovery
 from replayhub.site.relay.announcer import RelayAnnouncer
 from replayhub.site.relay.discovery import RelayDiscovery
 from replayhub.site.relay.service import RelayService
 from replayhub.site.relay.stored_files import StoredFiles
 from replayhub.site.reports import reporter
+from replayhub.site.reports.epochs import Epochs
 from replayhub.store.decoding_cache import DecodingCache
 from replayhub.store.volume import Chunk
 from replayhub.transport.admission import AdmissionPool
 from replayhub.transport.messages import agent, reader, safety, status
-from replayhub.transport.messages.base import Empty, R, Request, Upload, UploadResult
+from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.messages.sync import Ping
 from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, Route, SegmentSource
@@ -93,7 +94,6 @@ class Site(Node):
         super().__init__(environment, options.name, options.initial_hubs)
         self.options = options
         self.mirror = CatalogMirror(self, options.preferred_hub)
-        self.rollback_check.is_witness = lambda link: link.state is None or link.state.is_ready
         self.catalog.find_replacements = ImportedAdds(self.catalog).find_replacements
         self.lost_segments = LostSegments(self)
         self.outbox = Outbox(self, options.outbox_bytes)
@@ -107,11 +107,12 @@ class Site(Node):
         self._save_stages = SaveStageLog(self.outbox, self.uploader.recent_saves)
         self.outbox_monitor = monitor.OutboxMonitor(self.outbox, self.durable_files, self.egress, self.uploader)
         self.cursors = CursorStore(self.database)
+        self.epochs = Epochs(self.database, self.disk)
         index = self.group_index
         own_segments = OwnSegments(
             self.name, self.catalog, self.cursors, functools.partial(rows.find_published, self.database)
         )
-        self.sessions = Sessions(self, self.cursors, own_segments, index, self.mirror, options.network_id)
+        self.sessions = Sessions(self, self.cursors, own_segments, index, self.epochs.create_ticket, options.network_id)
         self._needs = needs = AgentDemand(self.catalog, self.cursors.by_agent, own_segments)
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
@@ -125,18 +126,22 @@ class Site(Node):
             environment, self.catalog, index, self.cursors, self.sessions, needs, end_pull, get_progress
         )
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time, self._needs_download)
-        self.reporter = reporter.Reporter(self, self.cursors, self.agent_tokens, self.get_status)
+        self.reporter = reporter.Reporter(
+            self, self.epochs, self.cursors, self.agent_tokens, self.get_status, self.mirror.rank_hubs
+        )
         self.cache.may_be_last_copy = self._may_lack_replicas
         self._outbox_listing = OutboxListing(self, self.outbox, self.egress, self.uploader)
         self.discarder = discards.Discarder(self, self.outbox, self.egress, self.reporter, self._outbox_listing)
         self.unchecked_publications = UncheckedPublications(self, self.outbox, self.discarder)
         self.recovery = SiteRecovery(
             self,
+            self.epochs,
             self.cursors,
             self.mirror,
             self.discarder,
             self.agent_tokens,
             self.unchecked_publications,
+            self.sessions.apply_pending_opens,
         )
         self.publish_pool = AdmissionPool("publications", environment.random, slot_count=32, client_slot_count=8)
         self.read_pool, self.fetch_pool = (
@@ -171,18 +176,18 @@ class Site(Node):
         return {
             Ping: Route(AGENTS, self.handle_ping, needs_readiness=False),
             ReportCorruption: Route(AGENTS, self.handle_corruption_report),
-            agent.GetDiskGeneration: self._create_offline_route(self.sessions.handle_get_generation),
-            agent.GetInitialCheckpoint: self._create_offline_route(self.sessions.handle_get_initial_checkpoint),
-            agent.OpenAgent: self._create_offline_route(self.sessions.handle_open),
-            agent.Pull: self._create_offline_route(self.deliverer.handle_pull),
-            agent.ReportProgress: self._create_offline_route(self.deliverer.handle_report_progress),
-            agent.GetBacklog: self._create_offline_route(self._backlogs.handle_get),
-            agent.SkipBacklog: self._create_offline_route(self._backlogs.handle_skip),
-            agent.CountPending: self._create_offline_route(self.deliverer.handle_count_pending),
-            agent.CreateCheckpoint: self._create_offline_route(self.sessions.handle_create_checkpoint),
-            agent.Commit: self._create_offline_route(self.sessions.handle_commit),
-            agent.RejectSegment: self._create_offline_route(self._handle_reject),
-            agent.GetReceipts: self._create_offline_route(self._handle_get_receipts),
+            agent.GetDiskGeneration: Route(AGENTS, self.sessions.handle_get_generation, needs_readiness=False),
+            agent.GetInitialCheckpoint: Route(AGENTS, self.sessions.handle_get_initial_checkpoint),
+            agent.OpenAgent: Route(AGENTS, self.sessions.handle_open, needs_readiness=False),
+            agent.Pull: Route(AGENTS, self.deliverer.handle_pull),
+            agent.ReportProgress: Route(AGENTS, self.deliverer.handle_report_progress),
+            agent.GetBacklog: Route(AGENTS, self._backlogs.handle_get),
+            agent.SkipBacklog: Route(AGENTS, self._backlogs.handle_skip),
+            agent.CountPending: Route(AGENTS, self.deliverer.handle_count_pending, needs_readiness=False),
+            agent.CreateCheckpoint: Route(AGENTS, self.sessions.handle_create_checkpoint),
+            agent.Commit: Route(AGENTS, self.sessions.handle_commit),
+            agent.RejectSegment: Route(AGENTS, self._handle_reject),
+            agent.GetReceipts: Route(AGENTS, self._handle_get_receipts, needs_readiness=False),
             agent.GetSaveStages: Route(AGENTS, self._save_stages.handle_get, needs_readiness=False),
             agent.Flush: Route(AGENTS, self._receipt_requests.handle_flush),
             agent.ListPruned: Route(AGENTS, self._handle_list_pruned),
@@ -192,25 +197,22 @@ class Site(Node):
             safety.DiscardOutbox: Route(AGENTS, self._handle_discard, needs_readiness=False),
             safety.AcknowledgeLosses: Route(AGENTS, self._receipt_requests.handle_acknowledge_losses),
             safety.RemoveAgent: Route(AGENTS, self._handle_remove_agent),
-            reader.FindExcluded: self._create_offline_route(reader_requests.handle_find_excluded),
+            safety.ConfirmReport: Route(AGENTS, self._handle_confirm_report, needs_readiness=False),
+            reader.FindExcluded: Route(AGENTS, reader_requests.handle_find_excluded, needs_readiness=False),
             reader.LocateSegment: Route(AGENTS, reader_requests.handle_locate),
             reader.SampleSegments: Route(AGENTS, reader_requests.handle_sample),
             status.ListSegments: Route(AGENTS, self._handle_list_segments),
             status.GetStatus: Route(AGENTS, self._handle_get_status, needs_readiness=False),
         }
 
-    def _create_offline_route(self, handle: Callable[[Principal, Any], Awaitable[Any]]) -> Route:
-        """Return a route that agents can use before the rollback check. Its answer must be right on any old disk."""
-
-        async def handle_unless_recovering(principal: Principal, request: Request[Any]) -> Any:
-            self.check_not_recovering()
-            return await handle(principal, request)
-
-        return Route(AGENTS, handle_unless_recovering, needs_readiness=False)
+    async def _wait_for_start(self, principal: Principal) -> None:
+        if not self.is_ready:
+            await self.recovery.wait_for_first_attempt()
+            self.agent_tokens.check_not_replaced(principal.token_hash)  # The start may have revealed that.
 
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
         if not isinstance(request, Ping | status.GetStatus):
-            await self.rollback_check.wait_for_first_attempt()
+            await self._wait_for_start(principal)
         if isinstance(request, agent.SessionRequest):  # R14: the agent may have seen commits that no hub has.
             await self.disk.check_witness(request.witnessed_disk, f"agent {request.agent}")
         return await super().handle_request(principal, request)
@@ -220,17 +222,16 @@ class Site(Node):
             self.links.run_for_each(self.mirror.maintain_link),
             self.links.run_for_each(self.lost_segments.follow_hub),
             repeat_forever(Reuploader(self, self.lost_segments, self.uploader).reupload_cached),
-            self.rollback_check.run(self._is_best_witness, max_unanswered_count=1),
-            self.links.run_for_each(self.rollback_check.relay_through_hub),
-            repeat_forever(self.recovery.maintain_registration),
-            repeat_forever(self.recovery.start_by_majority),
+            repeat_forever(self.recovery.complete_start),
+            repeat_forever(self.recovery.register_site),
+            repeat_forever(self.recovery.end_presumption),
             repeat_forever(self.reporter.report_if_due, reporter.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox.delete_pruned),
             repeat_forever(self.unchecked_publications.delete_checked),
             repeat_forever(self.discarder.reconcile_outbox, discards.CHECK_INTERVAL_SECONDS),
             repeat_forever(self.outbox_monitor.check_files, monitor.FILE_CHECK_INTERVAL_SECONDS),
             repeat_forever(
-                lambda: self.outbox_monitor.report_changes(self.reporter.sync_reports),
+                lambda: self.outbox_monitor.report_changes(self.reporter.confirm_report),
                 monitor.REPORT_INTERVAL_SECONDS,
             ),
             self.egress.release_held_entries(),
@@ -252,27 +253,21 @@ class Site(Node):
             ),
         ]
 
-    def _is_best_witness(self, link: HubLink) -> bool:
-        return link is next(filter(self.rollback_check.is_witness, self.mirror.rank_hubs()), None)
-
     def authenticate(self, token: str) -> Principal:
         return self.agent_tokens.authenticate(token)
 
     def get_not_ready_reason(self) -> str | None:
-        if self.disk.is_recovering:
-            awaited_names = ", ".join(self.recovery.coverage.list_awaited_hubs()) or "none"
-            if names := ", ".join(self.recovery.coverage.list_unconfirmed_hubs()):
-                return (
-                    f"is recovering, and must catch up with a majority of the hubs. The rollback check of {names} "
-                    f"lacks answers. Start or remove the hubs that are down. Outstanding: {awaited_names}"
-                )
-            return f"is recovering, and must catch up with a majority of the hubs. Outstanding: {awaited_names}"
-        if not self.rollback_check.is_complete:
-            return "is starting, and has yet to ask a hub whether its disk was rolled back"
-        if not self.rollback_check.is_confirmed:
-            names = ", ".join(self.rollback_check.list_unanswered_hubs()) or "none"
-            return f"is starting, and must ask a majority of the hubs whether it was rolled back. Outstanding: {names}"
-        return None
+        if self.recovery.has_started:
+            return None
+        state, names = "recovering" if self.disk.is_recovering else "starting", self.recovery.list_awaited_hubs()
+        return (
+            f"is {state}, and must ask a majority of the hubs whether it was rolled back. "
+            f"Outstanding: {', '.join(names) or 'none'}"
+        )
+
+    def check_ready(self) -> None:
+        if reason := self.get_not_ready_reason():
+            raise SiteStartingError(f"{self.name} {reason}.")
 
     def get_hub_state(self) -> None:
         return None
@@ -302,9 +297,9 @@ class Site(Node):
             raise InvalidRequestError("A site takes only whole segments. Omit upload_id.")
         if upload.agent == REPAIR_AGENT:
             raise InvalidRequestError(f"The agent name {REPAIR_AGENT!r} is reserved for repair uploads.")
-        await self.rollback_check.wait_for_first_attempt()
+        await self._wait_for_start(principal)
         self.agent_tokens.check_write_access()
-        self.cursors.check_not_removed(upload.agent, upload.session)
+        self.cursors.check_not_removed(upload.agent, upload.ticket)
         async with (
             self.publish_pool.admit(upload.agent),
             contextlib.aclosing(self._export_policy.check_arrival(upload.id, chunks)) as chunks,
@@ -317,7 +312,7 @@ class Site(Node):
     async def open_segment(
         self, principal: Principal, segment_id: str, request: ReadRequest = DECODED_READ
     ) -> AsyncIterator[SegmentSource]:
-        await self.rollback_check.wait_for_first_attempt()
+        await self._wait_for_start(principal)
         self.check_ready()
         async with self._segment_reads.open_segment(principal.name, segment_id, as_stored=request.as_stored) as source:
             yield source
@@ -337,7 +332,7 @@ class Site(Node):
     async def _handle_discard(self, _principal: Principal, request: safety.DiscardOutbox) -> safety.DiscardResult:
         held_ids = await self.discarder.block_segments(request.hold_ids) if request.hold_ids else []
         try:
-            self.agent_tokens.check_write_access()
+            self.agent_tokens.check_discard_access()
         except UnavailableError:  # The token may have been replaced, so it may stop an upload but delete nothing.
             await self.discarder.block_segments(request.ids)
             raise
@@ -347,17 +342,24 @@ class Site(Node):
 
     async def _handle_reject(self, principal: Principal, request: agent.RejectSegment) -> agent.RejectResult:
         await self.sessions.handle_reject(principal, request)
-        result = agent.RejectResult(self.disk.get_version())
-        await self.reporter.push_report()  # If the process ends too, only a report can restore the rejection.
-        return result
+        version = self.disk.get_version()  # If the process ends too, only a report can restore the rejection.
+        return agent.RejectResult(
+            version, is_confirmed=await self.reporter.confirm_report(reporter.PUSH_TIMEOUT_SECONDS) is not None
+        )
 
-    async def _handle_remove_agent(self, principal: Principal, request: safety.RemoveAgent) -> Empty:
+    async def _handle_remove_agent(
+        self, principal: Principal, request: safety.RemoveAgent
+    ) -> safety.ReportConfirmation:
         try:
             await self.sessions.handle_remove(principal, request)
         finally:  # A cancelled write still completes.
             self._leases.release_lease(request.agent)
-        await self.reporter.sync_reports()  # A restored site learns of the removal from a report without the agent.
-        return Empty()
+        return await self._handle_confirm_report(principal, safety.ConfirmReport())
+
+    async def _handle_confirm_report(
+        self, _principal: Principal, _request: safety.ConfirmReport
+    ) -> safety.ReportConfirmation:
+        return safety.ReportConfirmation(await self.reporter.confirm_report() is not None)
 
     async def _handle_list_schemas(self, _principal: Principal, _request: safety.ListSchemas) -> safety.SchemaList:
         return safety.SchemaList.from_settings(self.catalog.settings, self.options.export_schemas)
@@ -389,14 +391,13 @@ class Site(Node):
 
     def get_status(self) -> status.SiteStatus:
         rates = self.downloader.meter.get_bytes_per_second(), self.options.download_bytes_per_second
-        has_started = self.mirror.has_caught_up and is_registered(self)
-        unanswered_names = self.rollback_check.list_unanswered_hubs()
+        has_started = self.is_ready and self.recovery.is_registered
         backlog = measure_backlog(self.prefetcher.queue.list_unfinished_groups(), self.cache, self.clock.get_time())
         queued_time = min((entry.time for entry in self.outbox.entries.values()), default=None)
         return status.SiteStatus(
             **self.get_common_status(),
             state="recovering" if self.disk.is_recovering else "ready" if has_started else "starting",
-            waiting_for=self.recovery.coverage.list_awaited_hubs() if self.disk.is_recovering else unanswered_names,
+            waiting_for=self.recovery.list_awaited_hubs(),
             unread_hubs=self._list_unread_hubs(),
             outbox_count=len(self.outbox.entries),
             outbox_bytes=self.outbox.used_bytes,

@@ -1,4 +1,4 @@
-"""The local evidence that a data directory is not a file-level copy of an earlier state (R12, R16).
+"""The local evidence that a data directory is not a file-level copy of an earlier state (R12, Q7).
 
 `marker` records the inode number and birth time of the directory, of `identity` and of itself. No copy preserves those,
 and no change of owner, mode, link count or timestamps alters them. The node keeps replacing `marker` by a new file, so

@@ -43,5 +43,5 @@ def open_shared_memory(path: Path) -> Iterator[SharedMemoryFile | None]:
             os.posix_fallocate(descriptor, 0, FILE_BYTES)
             file = SharedMemoryFile(descriptor)
         except OSError as error:
-            logger.warning("Cannot use %s: %s. A crash while two hubs are down causes a recovery.", path, error)
+            logger.warning("Cannot use %s: %s. A crash causes a recovery.", path, error)
         yield file

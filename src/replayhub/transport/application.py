@@ -32,7 +32,7 @@ from replayhub.transport.messages.base import (
     Upload,
     get_request_path,
 )
-from replayhub.transport.messages.replication import MAX_REPORT_BYTES, StoreSiteReport
+from replayhub.transport.messages.replication import MAX_REPORT_BYTES, ForwardSiteReport, StoreSiteReport
 from replayhub.transport.refusal_log import RefusalLog
 from replayhub.transport.release import RELEASE, check_caller_release
 from replayhub.transport.request_limits import MAX_MESSAGE_BYTES, RequestLimiter
@@ -146,7 +146,9 @@ class Application:
             exchange.route = path.rpartition("/")[2]
             principal = self._service.authenticate(exchange.get_token())
             principal.require_role(*self._service.routes[request_type].roles)  # Before the body is read.
-            limit_bytes = MAX_REPORT_BYTES if request_type is StoreSiteReport else MAX_MESSAGE_BYTES
+            limit_bytes = (
+                MAX_REPORT_BYTES if request_type in (StoreSiteReport, ForwardSiteReport) else MAX_MESSAGE_BYTES
+            )
             with self._limiter.admit_message(principal.name, exchange.get_declared_size()) as reserve_bytes:
                 request = await exchange.read_message(request_type, limit_bytes, reserve_bytes)
                 self._service.authenticate(exchange.get_token())  # It may have been revoked while the body arrived.

@@ -16,7 +16,6 @@ _OTHER_ACTIONS: dict[type[settings.Setting], str] = {
     settings.CapConsent: "accept storage_cap",
     settings.RetentionLimit: "set retention limit",
     settings.SchemaPolicy: "schema policy",
-    settings.SiteEpoch: "site start",
     settings.SiteRegistration: "site register",
     settings.StorageCap: "set storage_cap",
 }

@@ -9,7 +9,6 @@ from replayhub.catalog.database import Database
 from replayhub.concurrency import repeat_forever
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.node.links import HubLink, HubLinks
-from replayhub.transport.messages.recovery import DiskState
 from replayhub.transport.messages.sync import DiskVersion
 
 
@@ -22,7 +21,7 @@ class PeerWitnesses:
     async def check_version(self, link: HubLink, witnessed: DiskVersion | None) -> None:
         """An unknown generation counts only at this hub's start, because the peer's own disk may be an old one."""
         if witnessed and link.last_success_time is None:
-            await self._disk.check_stored_state(DiskState(witnessed, []), link.name)
+            await self._disk.check_stored_state(witnessed, link.name)
         else:
             await self._disk.check_witness(witnessed, link.name)
 

@@ -24,6 +24,7 @@ from replayhub.hub.catalog.anti_entropy import AntiEntropy
 from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.membership.removal_checks import LastCopyCheck, get_replica_capacity
+from replayhub.hub.quorum.site_transfer import SiteTransfer
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.replication.replica_query import Surveyor
 from replayhub.hub.retention.capacity import (
@@ -34,7 +35,6 @@ from replayhub.hub.retention.capacity import (
     get_current_caps,
 )
 from replayhub.hub.retention.limit_changes import plan_member_change
-from replayhub.hub.sites.report_replication import ReportReplicator
 from replayhub.node.base import Node
 from replayhub.node.links import call_each
 from replayhub.node.placement import COPY_COUNT
@@ -204,11 +204,11 @@ class Membership:
         # Q3: the check of `remove --dead` asks only members, so it would miss the rollback of a hub that has left.
         return self._catch_up.is_complete and len(ready_names & active_names) >= COPY_COUNT
 
-    async def advance_departures(self, report_copier: ReportReplicator) -> None:
+    async def advance_departures(self, site_transfer: SiteTransfer) -> None:
         """Advance this hub's own drain, and remove the peers that report that they are drained."""
         node = self._node
         if not node.disk.is_recovering and not self._replicas.is_active and not self._seal.is_durable():
-            await self._advance_drain()
+            await self._advance_drain(site_transfer)
         for link in list(node.links):
             member = self._settings.get(HubMember, link.name)
             if (
@@ -218,14 +218,10 @@ class Membership:
                 and link.state.is_drained
                 and self._replicas.is_active
             ):
-                # R16: the other members copy these once they learn of the removal. A failure must not delay it,
-                # because a hub that has restarted since its seal never serves them.
-                if link.is_up:
-                    await report_copier.copy_reports(link)
                 removed = msgspec.structs.replace(member, state="removed")
                 await self._author.publish_settings([removed], member.actor, member.reason)
 
-    async def _advance_drain(self) -> None:
+    async def _advance_drain(self, site_transfer: SiteTransfer) -> None:
         node = self._node
         if (member := self._settings.get(HubMember, node.name)) is None:
             return
@@ -234,6 +230,12 @@ class Membership:
             self._exchange_counts = {link.name: link.exchange_count for link in node.links}
         if member.state == "leaving" and node.is_ready and (reason := await self._find_cancellation_reason(member)):
             await self._cancel_drain(node.name, reason)
+        # R13: two members must also hold the sites' reports and epochs, which are no records.
+        if (
+            not self._may_seal()
+            or len(self._list_active_names() & (await site_transfer.transfer_states()).keys()) < COPY_COUNT
+        ):
+            return
         async with self._seal_lock:
             if self._settings.get(HubMember, node.name) == member and self._may_seal():
                 await self._seal.seal_catalog()

@@ -7,7 +7,8 @@ import msgspec
 
 from replayhub.node.links import HubLink, HubLinks, call_each
 from replayhub.transport.messages.base import Request
-from replayhub.transport.messages.quorum import JoinQuorum, QuorumAnswer
+from replayhub.transport.messages.quorum import JoinQuorum, QuorumAnswer, SiteState, SyncSiteState
+from replayhub.transport.messages.replication import ForwardSiteReport, ReportReceipt
 from replayhub.transport.messages.retention import (
     AcceptCapPrune,
     CapPruneConfirmation,
@@ -20,7 +21,10 @@ from replayhub.transport.messages.retention import (
 CONFIRMATION_TIMEOUT_SECONDS = 3.0
 RELAY_PROBE_INTERVAL_SECONDS = 5.0
 
-Answer = TypeVar("Answer", CapsConfirmation, CapPruneVote, CapPruneConfirmation, QuorumAnswer)
+Answer = TypeVar("Answer", CapsConfirmation, CapPruneVote, CapPruneConfirmation, QuorumAnswer, SiteState, ReportReceipt)
+ForwardedRequest = (
+    ConfirmCurrentCaps | PrepareCapPrune | AcceptCapPrune | JoinQuorum | SyncSiteState | ForwardSiteReport
+)
 
 
 async def collect_answers(
@@ -35,9 +39,7 @@ async def collect_answers(
     return {name: item for name, item in relayed.items() if name in remaining_names} | answers
 
 
-async def relay_request(
-    all_links: HubLinks, request: ConfirmCurrentCaps | PrepareCapPrune | AcceptCapPrune | JoinQuorum, own_answer: Answer
-) -> Answer:
+async def relay_request(all_links: HubLinks, request: ForwardedRequest, own_answer: Answer) -> Answer:
     """Return `own_answer` with the answers of the hubs in `request.relay_names`."""
     links = [link for link in all_links.list_reachable() if link.name in request.relay_names]
     answers = await collect_answers(links, cast("Request[Any]", request), request.relay_names) if links else {}

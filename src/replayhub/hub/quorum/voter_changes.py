@@ -6,7 +6,7 @@ voters too. It then installs the set, which ends all earlier ones. Of two propos
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
@@ -15,7 +15,14 @@ from replayhub.catalog.settings import VoterSet
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.quorum.quorum_sync import QuorumSync
 from replayhub.node.placement import COPY_COUNT
-from replayhub.node.voter_sets import has_quorum, list_eligible_names, list_voter_sets
+from replayhub.node.voter_sets import (
+    find_installed_set,
+    has_quorum,
+    is_sync_complete,
+    list_eligible_names,
+    list_voter_sets,
+)
+from replayhub.transport.messages.sync import VoterState
 
 TAKEOVER_DELAY_SECONDS = 1.0  # For each voter with an earlier name.
 RETRY_SECONDS = 2.0
@@ -23,7 +30,13 @@ RETRY_SECONDS = 2.0
 
 class VoterChanges:
     def __init__(
-        self, name: str, catalog: Catalog, quorum: QuorumSync, author: RecordWriter, create_nonce: Callable[[], int]
+        self,
+        name: str,
+        catalog: Catalog,
+        quorum: QuorumSync,
+        author: RecordWriter,
+        create_nonce: Callable[[], int],
+        transfer_site_states: Callable[[], Awaitable[dict[str, VoterState]]],
     ) -> None:
         self._name = name
         self._catalog = catalog
@@ -31,6 +44,7 @@ class VoterChanges:
         self._quorum = quorum
         self._author = author
         self._create_nonce = create_nonce
+        self._transfer_site_states = transfer_site_states
         self._current_change_count = -1  # The settings' count at which no change was last found to be due.
 
     async def update_voters(self) -> None:
@@ -64,6 +78,9 @@ class VoterChanges:
         for _ in range(2):
             if not (await self._quorum.run_rounds("transfer")).is_complete:
                 return False
+        initial_set = find_installed_set(self._settings)  # Sites now confirm on the proposal too.
+        if not is_sync_complete(self._settings, initial_set, await self._transfer_site_states(), "transfer"):
+            return False
         installed = msgspec.structs.replace(proposal, is_installed=True)
         await self._author.publish_settings([installed], self._name, "the new voters have every confirmed change")
         return True

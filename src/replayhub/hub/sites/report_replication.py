@@ -1,4 +1,4 @@
-"""Copies sites' reports from peers, so that they outlast the hubs' disks while their site is down."""
+"""Copies sites' reports and epochs from peers, so that they outlast the hubs' disks while their site is down."""
 
 import asyncio
 import logging
@@ -12,8 +12,10 @@ from replayhub.hub.sites.reports import SiteReports
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
 from replayhub.node.voter_sets import find_installed_set, is_sync_complete
+from replayhub.transport.messages.quorum import CopySiteEpochs, Epoch
 from replayhub.transport.messages.replication import CopySiteReport, ListReportStamps
 from replayhub.transport.messages.sync import VoterState
+from replayhub.transport.service import Principal
 
 logger = logging.getLogger(__name__)
 
@@ -71,14 +73,18 @@ class ReportReplicator:
             else:
                 await asyncio.sleep(RETRY_SECONDS if self.get_voter_state() == "started" else STARTUP_RETRY_SECONDS)
 
+    async def handle_copy_epochs(self, _principal: Principal, _request: CopySiteEpochs) -> dict[str, list[Epoch]]:
+        return {name: self._reports.epochs.read_epochs(name) for name in self._node.catalog.settings.list_site_names()}
+
     async def copy_reports(self, link: HubLink) -> bool:
-        """Store those reports of `link` that are later than this hub's. Return False if a retry may copy more."""
-        is_complete = True
+        """Store the epochs of `link`, and its reports that are later. Return False if a retry may copy more."""
         try:
+            await self._reports.epochs.add_epochs(await link.channel.call(CopySiteEpochs()))
             stamps = await link.channel.call(ListReportStamps())
         except ReplayHubError as error:
             logger.info("Cannot list the reports of %s: %s", link.name, error)
             return False
+        is_complete = True
         site_names = stamps.keys() & self._node.catalog.settings.list_site_names()
         # Each peer has its own order, so concurrent copies from many peers seldom fetch the same report.
         for site_name in sorted(site_names, key=lambda name: blake3(f"{link.name}/{name}".encode()).digest()):

@@ -1,4 +1,4 @@
-"""The registrations of sites, and the mirror of their cursors and status (R16)."""
+"""The registrations of sites, and the mirror of their cursors and status (Q4)."""
 
 import asyncio
 from collections.abc import Container
@@ -15,16 +15,19 @@ from replayhub.concurrency import KeyedLock, get_time
 from replayhub.errors import ConflictError, InvalidRequestError, LimitExceededError, PermissionDeniedError
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.sites.committed_cursors import CommittedCursors
+from replayhub.hub.sites.epochs import SiteEpochs
 from replayhub.node.base import Node
 from replayhub.transport.messages.base import Empty
+from replayhub.transport.messages.quorum import Epoch
 from replayhub.transport.messages.replication import (
     MAX_REPORTED_STATUS_BYTES,
-    AgentHistory,
+    AgentTickets,
     CopySiteReport,
     GetSiteReport,
     ListReportStamps,
     RegisterSite,
     ReportCopy,
+    ReportReceipt,
     ReportStamp,
     SiteReport,
     StoreSiteReport,
@@ -55,7 +58,6 @@ class _Summary(NamedTuple):
     disk: DiskVersion
     learned: CommittedCursors
     site_time: float | None
-    has_histories: bool
     agent_names: list[str]  # Of this report and all earlier ones, oldest first. So a forged report removes none.
     abandoned_adds: list[Add]
     abandoned_hub_names: list[str]
@@ -73,7 +75,6 @@ def _summarize_report(report: _StoredReport, time: float) -> _Summary:
         report.disk,
         CommittedCursors(),
         report.time,
-        bool(report.histories),
         names,
         report.abandoned_adds,
         report.abandoned_hub_names,
@@ -82,7 +83,7 @@ def _summarize_report(report: _StoredReport, time: float) -> _Summary:
 
 
 def _create_stamp(summary: _Summary) -> ReportStamp:
-    return ReportStamp(summary.root_hash, (summary.version, summary.has_histories, summary.site_time or 0.0))
+    return ReportStamp(summary.root_hash, (summary.version, summary.site_time or 0.0))
 
 
 def list_trusted_root_hashes(credential: Credential) -> tuple[str, ...]:
@@ -100,6 +101,7 @@ def get_trusted_report_time(credential: Credential) -> float:
 class SiteReports:
     def __init__(self, node: Node, author: RecordWriter) -> None:
         node.database.create_tables(_SCHEMA)
+        self.epochs = SiteEpochs(node.database)
         self._node = node
         self._settings = node.catalog.settings
         self._author = author
@@ -118,28 +120,40 @@ class SiteReports:
             await self._author.publish_settings([registration], principal.name, "first start")
         return Empty()
 
-    async def handle_store(self, principal: Principal, request: StoreSiteReport) -> DiskVersion | None:
+    async def handle_store(self, principal: Principal, request: StoreSiteReport) -> ReportReceipt:
         if request.report.status.name != principal.name:
             raise PermissionDeniedError(f"Site {principal.name} may not report for {request.report.status.name!r}.")
         async with self._locks.hold(principal.name):
             root_hash = self._tokens.get_credential(principal.token_hash).token_hashes[0]
             previous = self._get_valid_summary(principal.name)
-            if previous is None or request.report.version >= previous.version:
+            is_stored = previous is None or request.report.version >= previous.version
+            if is_stored:
                 report = _StoredReport(**asdict(request.report), root_hash=root_hash)
                 replaced = self._summaries.get(principal.name)
                 report.known_agent_names = replaced.agent_names[:MAX_KNOWN_NAME_COUNT] if replaced else []
                 await self._store_report(report, self._node.environment.get_wall_time())
-            elif request.report.recovery_count < previous.version[0]:
-                previous.status.mirror_error = f"{self._node.name} holds a report from a later recovery of this site."
+            elif previous and request.report.epoch < previous.version[0] and not self._is_of_known_start(previous):
+                previous.status.mirror_error = f"{self._node.name} holds a report from a later start of this site."
                 raise ConflictError(previous.status.mirror_error)
-        return previous.disk if previous else None
+        previous_version = (previous.version[0], previous.disk) if previous else (0, None)
+        return ReportReceipt(self._node.disk.get_version().incarnation, is_stored, *previous_version)
+
+    def _is_of_known_start(self, summary: _Summary) -> bool:
+        """A receipt that shows a later report makes a running site adopt it, which only a real start justifies."""
+        return Epoch(summary.version[0], summary.disk.incarnation) in self.epochs.read_epochs(summary.status.name)
 
     async def handle_copy(self, _principal: Principal, request: CopySiteReport) -> ReportCopy | None:
-        rows = self._node.database.query("SELECT time, report FROM site_reports WHERE site = ?", request.site)
-        return ReportCopy(*rows[0]) if rows else None
+        return self.read_copy(request.site)
 
-    async def adopt_copy(self, site_name: str, copy: ReportCopy) -> None:
-        """Store a peer's report if it is later. It keeps its time and credential, so a void report stays void."""
+    def read_copy(self, site_name: str) -> ReportCopy | None:
+        rows = self._node.database.query("SELECT time, report FROM site_reports WHERE site = ?", site_name)
+        return ReportCopy(*rows[0]) if rows and site_name in self._summaries else None
+
+    async def adopt_copy(self, site_name: str, copy: ReportCopy) -> bool:
+        """Store a peer's report if it is later. Return whether this hub has it now, or a later one of its process.
+
+        It keeps its credential, so a void report stays void.
+        """
         try:
             report = msgspec.msgpack.decode(copy.data, type=_StoredReport)
         except msgspec.DecodeError as error:
@@ -149,10 +163,11 @@ class SiteReports:
         async with self._locks.hold(site_name):
             if stored := self._summaries.get(site_name):
                 if not self._is_later(_summarize_report(report, copy.time), stored):
-                    return
+                    return stored.disk.incarnation == report.disk.incarnation
                 names = dict.fromkeys([*stored.agent_names, *report.known_agent_names])
                 report.known_agent_names = list(names)[:MAX_KNOWN_NAME_COUNT]
             await self._store_report(report, copy.time)
+        return True
 
     def _is_later(self, copied: _Summary, stored: _Summary) -> bool:
         # The version of a void report may be forged, or may have restarted with the next credential. So `stored` and
@@ -161,9 +176,9 @@ class SiteReports:
             return False
         return self._get_order(copied) > self._get_order(stored)
 
-    def _get_order(self, summary: _Summary) -> tuple[bool, tuple[int, int], bool, float]:
-        """Earlier releases drop `histories`. A status changes without a commit, so the site's clock breaks a tie."""
-        return self._is_valid(summary), summary.version, summary.has_histories, summary.site_time or 0.0
+    def _get_order(self, summary: _Summary) -> tuple[bool, tuple[int, int], float]:
+        """A status changes without a commit, so the site's clock breaks a tie."""
+        return self._is_valid(summary), summary.version, summary.site_time or 0.0
 
     async def _store_report(self, report: _StoredReport, time: float) -> None:
         summary = _summarize_report(report, time)
@@ -190,27 +205,30 @@ class SiteReports:
         return stamp.root_hash != stored.root_hash or stamp.order > stored.order
 
     async def handle_get(self, principal: Principal, _request: GetSiteReport) -> SiteReport | None:
-        if principal.name not in self._summaries:
+        return self.read_for_site(principal.name)
+
+    def get_valid_version(self, site_name: str) -> tuple[int, int] | None:
+        summary = self._get_valid_summary(site_name)
+        return summary.version if summary else None
+
+    def read_for_site(self, site_name: str) -> SiteReport | None:
+        if site_name not in self._summaries:
             return None
-        report = self._read_report(principal.name)
-        names = report.known_agent_names = self._summaries[principal.name].agent_names
-        if self._get_valid_summary(principal.name):
+        report = self._read_report(site_name)
+        names = report.known_agent_names = self._summaries[site_name].agent_names
+        if self._get_valid_summary(site_name):
             return report
         # Whoever held the earlier credential may have forged this report. Its withdrawals remain, so that a
         # backup restored after a reissue undoes none. To forge one takes the ID of an unsaved segment or the hash of
         # the agents' current token, and no hub reveals either. A forged name only makes an agent skip less.
         status, disk = replace(report.status, agents=[]), DiskVersion(0, 0, 0, b"")
         void = SiteReport(status, {}, 0, disk, report.discards, report.revoked_token_hashes, known_agent_names=names)
-        # A forged removal or `creation_id` only makes a restored site deliver again. It fences no session.
-        histories = {
-            name: AgentHistory(
-                creation_id=item.creation_id, revision=item.revision, removed=replace(item.removed, session_ids=())
-            )
-            for name, item in report.histories.items()
-        }
+        # A forged `reset` or `revision` only makes a restored site deliver again. It fences no process.
+        tickets = report.collect_tickets().items()
+        void.tickets = {name: AgentTickets(reset=item.reset, revision=item.revision) for name, item in tickets}
         void.void_cursors = report.committed_cursors  # A separate field, which no release adopts as commits.
         void.void_generation = report.disk.generation  # A forged one only makes a site accept a misplaced database.
-        return replace(void, removed_agents=report.removed_agents, histories=histories)
+        return replace(void, time=report.time)
 
     def list_sites(self) -> list[ReportedSite]:
         return [ReportedSite(item.status, item.time, item.site_time) for item in self._list_valid_summaries()]

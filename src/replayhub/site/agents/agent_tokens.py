@@ -22,11 +22,15 @@ class AgentTokens:
         name = self._node.name
         if not hmac.compare_digest(hash_token(token), self._current_hash):
             raise AuthenticationError(f"{name} does not know the token. Use the agent.toml of this site.")
-        if self._current_hash in self.revoked_hashes:
+        self.check_not_replaced(self._current_hash)
+        return Principal("agent", name, self._current_hash)
+
+    def check_not_replaced(self, token_hash: str) -> None:
+        name = self._node.name
+        if token_hash in self.revoked_hashes:
             raise AuthenticationError(
                 f"{name} was restored with a token that had been replaced. Run 'replayhub kit reissue' there."
             )
-        return Principal("agent", name, self._current_hash)
 
     def check_write_access(self) -> None:
         """Until its recovery ends, a site cannot know whether the token that it started with had been replaced."""
@@ -36,6 +40,12 @@ class AgentTokens:
                 "Until then it accepts publications and discards only after 'replayhub kit reissue', "
                 "which invalidates the kits of running agents."
             )
+
+    def check_discard_access(self) -> None:
+        """Q3: until its start, any disk may be an old one. A deletion, unlike a publication, cannot be held back."""
+        self.check_write_access()
+        if self._current_hash == self._initial_hash:
+            self._node.check_ready()
 
     async def record_current(self, token_hash: str) -> None:
         """Revoke the token that was current before, if it was another one."""

@@ -1,8 +1,8 @@
-"""Opening, fencing, checkpoints and commits of agents (R15, R17)."""
+"""Opening, fencing, checkpoints and commits of agents (R15, Q5)."""
 
 import base64
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from typing import Any
 
@@ -11,24 +11,17 @@ from msgspec import structs
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.dot_sets import DotSet, export_dot_set, import_dot_set, reserve_unknown_dots
 from replayhub.catalog.group_index import GroupIndex
-from replayhub.catalog.settings import SiteRegistration
 from replayhub.errors import (
     AgentFencedError,
     ConflictError,
     InvalidCheckpointError,
     LimitExceededError,
     NotFoundError,
+    SiteStartingError,
     UnavailableError,
 )
 from replayhub.node.base import Node
-from replayhub.site.agents.cursors import (
-    WILDCARD_PREFIX,
-    Cursor,
-    CursorStore,
-    Session,
-    is_displaced,
-    shorten_session_id,
-)
+from replayhub.site.agents.cursors import FIRST_TICKET, MAX_FENCED_SESSION_COUNT, Cursor, CursorStore, Session
 from replayhub.site.agents.initial_segments import select_skipped
 from replayhub.site.agents.own_segments import OwnSegments
 from replayhub.site.agents.rejections import (
@@ -37,7 +30,6 @@ from replayhub.site.agents.rejections import (
     merge_rejected_ids,
     merge_rejections,
 )
-from replayhub.site.catalog.mirror import CatalogMirror
 from replayhub.transport.messages.agent import (
     Checkpoint,
     Commit,
@@ -47,7 +39,6 @@ from replayhub.transport.messages.agent import (
     GetInitialCheckpoint,
     OpenAgent,
     OpenedCheckpoint,
-    OpenNumber,
     Pull,
     RejectSegment,
     ReportProgress,
@@ -56,16 +47,17 @@ from replayhub.transport.messages.agent import (
     Start,
 )
 from replayhub.transport.messages.base import Empty
+from replayhub.transport.messages.replication import AgentTickets
 from replayhub.transport.messages.safety import RemoveAgent
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, MAX_REJECTION_COUNT
 from replayhub.transport.service import Principal
 
 CHECKPOINT_VERSION = 2  # Version 1 implies the agent's own segments.
 # Keys of `DotSet.by_task` that match no task or site, so their positions are not members. 0.1.0 refuses them.
-REJECTED_KEY_PREFIX = "//rejected/"  # In a checkpoint. The `creation_id` of the rejecting agent follows it.
+REJECTED_KEY_PREFIX = "//rejected/"  # In a checkpoint. The ticket of the rejecting process follows it.
 SKIPPED_KEY = "//skipped"  # What was skipped instead of handed, in an initial checkpoint and in `handed`.
 REPEATED_KEY = "//repeated"  # In version 1: own segments that another agent had published first.
-PROVISIONAL_PREFIX = "provisional:"  # Of a cursor from an unchecked disk. A reopen prefers the site's cursor to it.
+PROVISIONAL_PREFIX = "provisional:"  # Releases before 0.3.0 put it before some cursors.
 
 
 class Sessions:
@@ -75,7 +67,7 @@ class Sessions:
         cursors: CursorStore,
         own_segments: OwnSegments,
         index: GroupIndex,
-        mirror: CatalogMirror,
+        create_ticket: Callable[[], str],
         network_id: str,
     ) -> None:
         self._node = node
@@ -83,18 +75,19 @@ class Sessions:
         self._cursors = cursors
         self._own_segments = own_segments
         self._index = index
-        self._mirror = mirror
+        self._create_ticket = create_ticket
         self._network_id = network_id
-        self._uncovered_cursors: dict[str, list[str]] = {}  # The latest two of each agent, as one open has two.
+        self._pending_opens: dict[str, dict[str, tuple[Principal, OpenAgent]]] = {}  # By agent and session ID.
         self._reserved_names: set[str] = set()
         self._latest_opens: dict[str, tuple[str, Checkpoint | None]] = {}  # Each agent's session ID and checkpoint.
 
     def get_session(self, request: SessionRequest[Any]) -> tuple[Cursor, Session]:
         """Return the cursor and session of `request`, if it is from the process that owns the agent name."""
-        self._node.check_not_recovering()
+        self._node.check_ready()
         cursor = self._cursors.get_or_create(request.agent)
-        self._check_not_fenced(cursor, request.session)
         session = cursor.session if cursor.session and cursor.session.id == request.session else None
+        if session is None:
+            self._check_not_fenced(cursor, request.session, request.ticket)
         if session and isinstance(
             request, Pull | Commit | CreateCheckpoint | ReportProgress | GetBacklog | SkipBacklog
         ):
@@ -109,21 +102,49 @@ class Sessions:
     async def handle_get_generation(self, _principal: Principal, _request: GetDiskGeneration) -> int:
         return self._node.disk.generation
 
-    async def handle_open(self, _principal: Principal, request: OpenAgent) -> OpenedCheckpoint:
+    async def handle_open(self, principal: Principal, request: OpenAgent) -> OpenedCheckpoint:
         if request.disk_generation not in {None, self._node.disk.generation}:
+            self._node.check_ready()
             raise UnavailableError(f"{self._node.name} was rebuilt after disk_generation was read. Read it again.")
         async with self._cursors.locks.hold(request.agent):
-            cursor = self._cursors.get_or_create(request.agent)
-            if not self._is_applied(cursor, request):
-                cursor = await self._open_session(cursor, request)
-                self._node.check_not_recovering()
-                with self._reserve_name(request.agent):
-                    await self._cursors.save([cursor])
-                self._latest_opens[request.agent] = request.session, request.checkpoint
-            # An unchecked disk may have forgotten opens, so its count could fence this session after a recovery.
-            number = OpenNumber(cursor.creation_id, cursor.open_count) if self._node.is_ready else None
-            checkpoint = self._export_committed(cursor)
-            return OpenedCheckpoint(**structs.asdict(checkpoint), disk=self._node.disk.get_version(), number=number)
+            try:
+                self._node.check_ready()
+            except SiteStartingError:
+                self._defer_open(principal, request)
+                raise
+            cursor = await self._apply_open(request)
+            checkpoint = self._export_checkpoint(request.agent, cursor.committed)
+        disk = self._node.disk.get_version()
+        return OpenedCheckpoint(**structs.asdict(checkpoint), disk=disk, ticket=cursor.tickets.owner or FIRST_TICKET)
+
+    def _defer_open(self, principal: Principal, request: OpenAgent) -> None:
+        """Q3: keep the order of plain opens. It is not stored, because a restored disk would repeat them."""
+        is_plain = request == OpenAgent(
+            request.agent, request.session, request.start, disk_generation=request.disk_generation
+        )
+        if is_plain and (request.agent in self._pending_opens or len(self._pending_opens) < MAX_AGENT_COUNT):
+            opens = self._pending_opens.setdefault(request.agent, {})
+            opens.setdefault(request.session, (principal, request))
+            if len(opens) > MAX_FENCED_SESSION_COUNT:
+                del opens[next(iter(opens))]
+
+    async def apply_pending_opens(self, revoked_hashes: list[str]) -> None:
+        """Call at the end of a start, and become ready without an await in between."""
+        while self._pending_opens:
+            name, opens = self._pending_opens.popitem()
+            async with self._cursors.locks.hold(name):
+                for request in (item for sender, item in opens.values() if sender.token_hash not in revoked_hashes):
+                    with contextlib.suppress(AgentFencedError, LimitExceededError):  # The process's retry gets it.
+                        await self._apply_open(request)
+
+    async def _apply_open(self, request: OpenAgent) -> Cursor:
+        cursor = self._cursors.get_or_create(request.agent)
+        if not self._is_applied(cursor, request):
+            cursor = await self._open_session(cursor, request)
+            with self._reserve_name(request.agent):
+                await self._cursors.save([cursor])
+            self._latest_opens[request.agent] = request.session, request.checkpoint
+        return cursor
 
     def _is_applied(self, cursor: Cursor, request: OpenAgent) -> bool:
         """Return whether `request` repeats the open of the present session. Refuse any other load into it."""
@@ -136,17 +157,6 @@ class Sessions:
         if cursor.session.batch_number or (is_known and checkpoint != request.checkpoint):
             raise ConflictError(f"Session {request.session} is already open. Load a checkpoint with a new session ID.")
         return is_known  # After a restart, the checkpoint is loaded again. The session has had no batch.
-
-    def _is_provisional(self, cursor: Cursor) -> bool:
-        """Return whether a recovery may yet replace the cursor from which the session started."""
-        return cursor.session is not None and cursor.session.is_provisional and not self._node.is_ready
-
-    def _export_committed(self, cursor: Cursor) -> Checkpoint:
-        """Return the checkpoint that the process presents if the site loses its session."""
-        checkpoint = self._export_checkpoint(cursor.agent, cursor.committed)
-        if self._is_provisional(cursor):
-            checkpoint.cursor = PROVISIONAL_PREFIX + checkpoint.cursor
-        return checkpoint
 
     @contextlib.contextmanager
     def _reserve_name(self, agent_name: str) -> Iterator[None]:
@@ -164,33 +174,23 @@ class Sessions:
             self._reserved_names.remove(agent_name)
 
     async def _open_session(self, cursor: Cursor, request: OpenAgent) -> Cursor:
-        short_id = shorten_session_id(request.session)
-        if request.previous_session and short_id != cursor.owner_id:  # Otherwise, this is a retry after a recovery.
-            self._check_not_fenced(cursor, request.previous_session)
-            self._check_follows_removal(cursor)
-            self._cursors.check_not_removed(request.agent, request.previous_session)
-            self._check_open_number(cursor, request.previous_session, request.previous_number)
+        is_retry = cursor.is_owned_by(request.session)  # A start has ended the session that this request opened.
+        if request.previous_session and not is_retry:
+            self._check_not_fenced(cursor, request.previous_session, request.ticket)
         if cursor.has_fenced(request.session):
             raise self._create_fenced_error(request.agent)
-        if request.yielded_ids or request.yielded:
-            self._node.check_ready()  # A rolled-back catalog has no positions for them.
-        has_own_cursor = request.checkpoint is not None and not request.checkpoint.cursor.startswith(PROVISIONAL_PREFIX)
-        is_provisional = not has_own_cursor and not self._node.is_ready
-        if request.checkpoint and (has_own_cursor or request.agent not in self._cursors.by_agent):
+        if request.checkpoint:
             committed = await self._import_checkpoint(request.agent, request.checkpoint)
-        elif request.agent in self._cursors.by_agent:
-            committed = cursor.committed
-        elif request.start != "all" and self._may_apply_start(request.agent):
-            committed = await self._select_skipped(request.start)
+        elif request.agent in self._cursors.by_agent or self._cursors.has_lost_cursor(request.agent):
+            committed = cursor.committed  # P3: `start` would make an agent whose cursor was lost skip segments.
         else:
-            committed = DotSet()
-        if request.agent not in self._cursors.by_agent:
-            cursor = replace(cursor, creation_id=short_id)
-        if request.previous_number:
-            cursor = cursor.with_alias(request.previous_number.creation_id)
-        cursor, committed = self._apply_reserved_keys(cursor, committed)
-        if has_own_cursor or request.agent not in self._cursors.by_agent:
-            cursor = cursor.with_committed(committed, request.session)
+            committed = await self._select_skipped(request.start)
+        # Q5: a resumed process keeps its ticket, so a successor whose open was lost still outranks it.
+        is_resumed = request.is_resumed and request.previous_session and request.ticket
+        ticket = max(request.ticket, cursor.tickets.owner) if is_resumed else self._create_ticket()
+        cursor, committed = self._apply_reserved_keys(cursor.with_owner(ticket, request.session), committed)
+        if request.checkpoint or request.agent not in self._cursors.by_agent:
+            cursor = self._revise_cursor(replace(cursor, committed=committed))
         if request.rejected_ids:
             rejections = merge_rejected_ids(self._catalog, cursor.rejections, request.rejected_ids)
             cursor = replace(cursor, rejections=rejections)
@@ -208,80 +208,35 @@ class Sessions:
             cursor,
             handed=cursor.handed | delivered.without_positions(cursor.handed.by_task.get(SKIPPED_KEY, BitMap64())),
             delivered=delivered,
-            session=self._create_session(cursor.session, request, is_provisional=is_provisional),
-            owner_id=short_id,
-            open_count=cursor.open_count + 1,
-            fenced_session_ids=tuple(key for key in cursor.list_session_ids() if key != short_id),
+            session=Session(request.session),
         )
 
-    def _check_open_number(self, cursor: Cursor, session_id: str, number: OpenNumber | None) -> None:
-        """R17: fence a session that is too old for `fenced_session_ids`. One that no hub has stored is newer."""
-        is_owner = shorten_session_id(session_id) == cursor.owner_id
-        if not is_owner and is_displaced(number, cursor.creation_id, cursor.open_count):
-            raise self._create_fenced_error(cursor.agent)
-
-    def _create_session(self, replaced: Session | None, request: OpenAgent, *, is_provisional: bool) -> Session:
-        """R17: a recovery may yet reveal that the process which sent `request`, or loaded its cursor, was fenced."""
-        continued_id = continued_number = None
-        if request.previous_session is not None and not self._node.is_ready:
-            continued_id, continued_number = shorten_session_id(request.previous_session), request.previous_number
-            if replaced and replaced.continued_id:
-                continued_id, continued_number = replaced.continued_id, replaced.continued_number
-        return Session(
-            request.session,
-            is_provisional=is_provisional,
-            continued_id=continued_id,
-            continued_number=continued_number,
-            inherited_load=replaced.get_unchecked_load() if replaced and is_provisional else None,
-            rejecter_ids=replaced.rejecter_ids if replaced and not self._node.is_ready else {},
-        )
-
-    def _may_apply_start(self, agent_name: str) -> bool:
-        """P3: `start` would make an agent whose cursor was lost skip what it has not learned."""
-        registration, disk = self._catalog.settings.get(SiteRegistration, self._node.name), self._node.disk
-        if registration and registration.disk_generation != disk.generation and not disk.recovery_count:
-            raise UnavailableError(f"{self._node.name} must recover its agents' names before it can apply start.")
-        return not self._cursors.has_lost_cursor(agent_name)
+    def _revise_cursor(self, cursor: Cursor) -> Cursor:
+        return cursor.with_tickets(revision=self._create_ticket())
 
     def _apply_reserved_keys(self, cursor: Cursor, dot_set: DotSet) -> tuple[Cursor, DotSet]:
         """Remove the entries with reserved keys from `dot_set`, and apply them to the agent of `cursor`."""
         by_task, unlearned = dict(dot_set.by_task), BitMap64()
         if rejected_key := next((key for key in by_task if key.startswith(REJECTED_KEY_PREFIX)), None):
-            rejected, creation_id = by_task.pop(rejected_key), rejected_key.removeprefix(REJECTED_KEY_PREFIX)
-            if self._is_predecessor(cursor, creation_id):  # Its pulls have added the rejected dots that they passed.
+            rejected, ticket = by_task.pop(rejected_key), rejected_key.removeprefix(REJECTED_KEY_PREFIX)
+            if self._cursors.is_reset_since(cursor, ticket):  # Its pulls have added the rejected dots that they passed.
                 unlearned = self._find_positions(list(merge_rejections(self._catalog, {}, rejected)))
                 unlearned |= rejected - self._catalog.add_positions
             else:
-                cursor = cursor.with_alias(creation_id)
                 cursor = replace(cursor, rejections=merge_rejections(self._catalog, cursor.rejections, rejected))
         any_task = dot_set.any_task | by_task.pop(REPEATED_KEY, BitMap64())
         if skipped := by_task.pop(SKIPPED_KEY, None):
             cursor = replace(cursor, handed=cursor.handed | DotSet(by_task={SKIPPED_KEY: skipped}))
         return cursor, DotSet(any_task, by_task, dot_set.segment_ids).without_positions(unlearned)
 
-    def _is_predecessor(self, cursor: Cursor, creation_id: str) -> bool:
-        """Return whether `creation_id` identifies a removed agent that had the name of `cursor`."""
-        if creation_id == (cursor.creation_id or ""):
-            return False
-        return creation_id in self._cursors.read_removed_ids(cursor.agent).creation_ids
-
-    def _get_wildcard(self) -> str:
-        """Return the element of `fenced_session_ids` that matches every session until the site's next recovery."""
-        return f"{WILDCARD_PREFIX}{self._node.disk.recovery_count}"
-
-    def _check_follows_removal(self, cursor: Cursor) -> None:
-        """An unknown session is one that a recovery forgot. It precedes a removal that no recovery has followed."""
-        if self._get_wildcard() in cursor.fenced_session_ids and self._cursors.is_removed(cursor.agent):
-            self._node.check_ready()  # A recovery may be about to follow.
-            raise self._create_fenced_error(cursor.agent)
-
     async def handle_remove(self, _principal: Principal, request: RemoveAgent) -> Empty:
         async with self._cursors.locks.hold(request.agent):
+            self._node.check_ready()
             cursor = self._cursors.by_agent.get(request.agent)
             if cursor is None:
                 raise NotFoundError(f"{self._node.name} has no agent {request.agent}. See 'replayhub agent list'.")
-            fenced_ids = *cursor.list_session_ids(), self._get_wildcard()
-            await self._cursors.remove(replace(cursor, fenced_session_ids=fenced_ids))
+            ticket = self._create_ticket()
+            await self._cursors.save([], [replace(cursor, tickets=AgentTickets(ticket, ticket, ticket, ticket))])
             self._latest_opens.pop(request.agent, None)
             return Empty()
 
@@ -291,10 +246,7 @@ class Sessions:
     async def _select_skipped(self, start: Start) -> DotSet:
         """Return what a new agent does not need to learn."""
         if start == "all":
-            return DotSet()  # This is right on any old disk, so it needs no rollback check.
-        if not self._mirror.has_caught_up:
-            raise UnavailableError(f"{self._node.name} must mirror the catalog before it can apply start={start!r}.")
-        self._node.check_ready()
+            return DotSet()
         if start == "now":
             skipped = self._catalog.add_positions.copy()
         else:
@@ -302,17 +254,15 @@ class Sessions:
         return DotSet(skipped, {SKIPPED_KEY: skipped})
 
     async def handle_create_checkpoint(self, _principal: Principal, request: CreateCheckpoint) -> Checkpoint:
-        if self._is_provisional(self.get_session(request)[0]):
-            self._node.check_ready()
         return self._export_checkpoint(request.agent, self.get_learned(request))
 
     async def handle_commit(self, _principal: Principal, request: Commit) -> Checkpoint:
         async with self._cursors.locks.hold(request.agent):
             learned, cursor = self.get_learned(request), self._cursors.by_agent[request.agent]
             if learned != cursor.committed:
-                await self._cursors.save([cursor.with_committed(learned, request.session)])
+                await self._cursors.save([self._revise_cursor(replace(cursor, committed=learned))])
             # R15: `learned` is durable: it was just stored, or equals a `committed` that was stored before.
-            return self._export_committed(replace(cursor, committed=learned))
+            return self._export_checkpoint(request.agent, learned)
 
     def get_learned(self, request: Commit | CreateCheckpoint | GetBacklog | SkipBacklog) -> DotSet:
         """R15: what this session was handed, except what the process did not receive or has not yielded."""
@@ -343,8 +293,6 @@ class Sessions:
     async def apply_skip(self, request: SkipBacklog, passed: DotSet, skipped: BitMap64) -> Checkpoint:
         """Count `passed` as yielded, of which the adds `skipped` were unlearned. The caller holds the cursor's lock."""
         cursor, session = self.get_session(request)
-        if self._is_provisional(cursor):
-            self._node.check_ready()
         batch_adds = self._catalog.look_up(session.batch).adds
         batch = {
             key: flag for key, flag in session.batch.items() if not passed.contains_segment(batch_adds.get(key, {}))
@@ -360,17 +308,14 @@ class Sessions:
 
     async def handle_reject(self, _principal: Principal, request: RejectSegment) -> Empty:
         async with self._cursors.locks.hold(request.agent):
-            cursor, session = self.get_session(request)
+            cursor, _ = self.get_session(request)
             rejections = drop_pruned_rejections(self._catalog, cursor.rejections | {request.id: request.reason})
             if len(rejections) > MAX_REJECTION_COUNT and request.id not in cursor.rejections:
                 raise LimitExceededError(
                     f"Agent {request.agent} has rejected {MAX_REJECTION_COUNT} live segments, which is the limit. "
                     "Filter with pull(tasks=...), or have an operator prune them."
                 )
-            if not self._node.is_ready:  # R17: a recovery may yet reveal that this process was fenced.
-                rejecter_id = session.continued_id or shorten_session_id(session.id)
-                session = structs.replace(session, rejecter_ids=session.rejecter_ids | {request.id: rejecter_id})
-            await self._cursors.save([replace(cursor, rejections=rejections, session=session)])
+            await self._cursors.save([self._revise_cursor(replace(cursor, rejections=rejections))])
             return Empty()
 
     def _find_positions(self, segment_ids: list[str], *, must_exist: bool = False) -> BitMap64:
@@ -385,7 +330,7 @@ class Sessions:
     def _export_checkpoint(self, agent_name: str, dot_set: DotSet) -> Checkpoint:
         if (stored := self._cursors.by_agent.get(agent_name)) and stored.rejections:
             rejected = find_rejected_positions(self._catalog, stored.rejections)
-            rejected_key = REJECTED_KEY_PREFIX + (stored.creation_id or "")
+            rejected_key = REJECTED_KEY_PREFIX + (stored.tickets.owner or FIRST_TICKET)
             dot_set = replace(dot_set, by_task=dot_set.by_task | {rejected_key: rejected})
         cursor = base64.b64encode(export_dot_set(self._catalog, dot_set)).decode()
         return Checkpoint(CHECKPOINT_VERSION, self._network_id, self._node.name, agent_name, cursor)
@@ -404,26 +349,16 @@ class Sessions:
             raise InvalidCheckpointError(f"The cursor is damaged: {error}.") from error
         if self._cursors.is_presuming:
             await reserve_unknown_dots(self._catalog, data)
-        dot_set, is_covered = import_dot_set(self._catalog, data)
+        dot_set, _ = import_dot_set(self._catalog, data)  # Otherwise two hubs lost them. Omitting them skips nothing.
         if version == 1:
             dot_set |= self._own_segments.read_implied(agent_name)
-        if is_covered:
-            return dot_set
-        # R14: this site once listed records that it now lacks, so its disk may have been rolled back.
-        uncovered_cursors = self._uncovered_cursors.get(agent_name, [])
-        if checkpoint.cursor in uncovered_cursors:
-            self._node.check_ready()
-            # The recovery has not found them, so they were lost with two hubs. Omitting them skips no segment.
-            return dot_set
-        self._uncovered_cursors[agent_name] = [checkpoint.cursor, *uncovered_cursors[:1]]
-        await self._node.disk.begin_recovery(f"agent {agent_name} has a checkpoint that is newer than its catalog")
-        raise UnavailableError(f"{self._node.name} must recover its catalog before it can load this checkpoint.")
+        return dot_set
 
-    def _check_not_fenced(self, cursor: Cursor, session_id: str) -> None:
-        if cursor.has_fenced(session_id):
-            raise self._create_fenced_error(cursor.agent)
-        if cursor.session and cursor.session.id != session_id:
-            self._node.check_ready()  # After a rollback, an unknown session may be newer than the stored one.
+    def _check_not_fenced(self, cursor: Cursor, session_id: str, ticket: str) -> None:
+        """Q5: a process with an equal or higher ticket is the owner, even if this site has lost its open."""
+        is_name_free = not (cursor.tickets.owner or cursor.tickets.session_id)
+        is_owner = ticket >= cursor.tickets.owner if ticket else is_name_free
+        if not (is_owner or cursor.is_owned_by(session_id)):
             raise self._create_fenced_error(cursor.agent)
 
     def _create_fenced_error(self, agent_name: str) -> AgentFencedError:

@@ -22,7 +22,6 @@ from replayhub.site.delivery.lost_positions import LostPositions
 from replayhub.site.delivery.prefetch import RETRY_SECONDS, Prefetcher
 from replayhub.site.delivery.pull_scan import Candidate, PullScan
 from replayhub.site.delivery.pull_waits import PullWaits
-from replayhub.site.recovery.procedure import is_registered
 from replayhub.store.cache import SegmentCache
 from replayhub.transfer.events import Direction
 from replayhub.transport.messages.agent import CountPending, Delivery, Pull, PullBatch, ReportProgress
@@ -81,7 +80,6 @@ class Deliverer:
             async with self._cursors.locks.hold(request.agent):
                 cursor, session = self._sessions.get_session(request)
                 if session.batch_number == request.batch_number:
-                    self._node.check_ready()
                     with contextlib.suppress(ConflictError):  # A later pull may be the first to receive this batch.
                         self._get_scan(cursor, request)
                     return self._repeat_batch(cursor, session, PullFilter.from_names(request.tasks, request.sites))
@@ -93,7 +91,7 @@ class Deliverer:
                     scan.include_arrivals(cursor)
                 scan.skip_segments(cursor.rejections)
                 has_advanced = scan.examine_next(cursor)
-                batch = scan.list_ready(request.limit) if is_registered(self._node) else {}
+                batch = scan.list_ready(request.limit)
                 deliveries = await self._deliver_batch(cursor, request, scan, batch)
                 scan.request_downloads(request.limit + request.lookahead_count - len(batch))
             wait_seconds = min(deadline, scan.end_time) - get_time()
@@ -201,7 +199,8 @@ class Deliverer:
             return Empty()
 
     async def handle_count_pending(self, _principal: Principal, request: CountPending) -> int:
-        cursor, _ = self._sessions.get_session(request)
+        is_ready = self._node.is_ready  # Before the start, this disk's cursor gives an estimate.
+        cursor = self._sessions.get_session(request)[0] if is_ready else self._cursors.get_or_create(request.agent)
         first_request, scan = self._scans.get(request.agent, (None, None))
         if not (first_request and scan and first_request.session == request.session):
             pull_filter = PullFilter.from_names(request.tasks, request.sites)

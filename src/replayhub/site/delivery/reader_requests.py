@@ -63,7 +63,7 @@ class ReaderRequests:
         add = self._node.catalog.get_add(request.id)
         entry = SegmentEntry.from_add(add) if add else await self._describe_unlisted(request.id)
         if request.agent:
-            self._cursors.check_not_removed(request.agent, request.session)
+            self._cursors.check_not_removed(request.agent, request.ticket)
             self._needs.record_read(request.agent, request.id)
         delivery = create_delivery(self._node.cache, entry)
         delivery.downloaded_bytes = self._node.fetcher.get_progress().get(request.id, 0)

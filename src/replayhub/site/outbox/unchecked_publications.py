@@ -1,4 +1,4 @@
-"""Remembers the token of each publication that precedes the rollback check. A later state may have replaced it."""
+"""Remembers the token of each publication that precedes the site's start. A later state may have replaced it."""
 
 from collections.abc import AsyncGenerator, AsyncIterable, Iterable
 from contextlib import aclosing

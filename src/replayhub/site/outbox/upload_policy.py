@@ -52,7 +52,7 @@ class Egress:
         transaction.on_commit(release_entries)
 
     def may_upload_to(self, link: HubLink) -> bool:
-        """Return whether this site knows the hub's schemas and, after a rebuild, all that it knew before (R16)."""
+        """Return whether this site knows the hub's schemas and, after a rebuild, all that it knew before (Q3)."""
         return link.completed_sync is not None and self._node.is_ready and not self._node.catalog.has_damaged_settings
 
     def is_held(self, segment_id: str) -> bool:

@@ -1,23 +1,33 @@
 """Whether this site has read every add that it can have handed over: each is on two hubs, so all but one suffice."""
 
+import math
+
 from replayhub.catalog.catalog import Catalog
 from replayhub.catalog.vectors import covers
-from replayhub.node.links import HubLink, HubLinks, call_each
+from replayhub.concurrency import get_time
+from replayhub.node.links import CompletedSync, HubLink, HubLinks, call_each
+from replayhub.site.reports.quorum import collect_site_states
+from replayhub.transport.messages.quorum import SyncSiteState
 from replayhub.transport.messages.recovery import GetRemovalSync
 
 CATCH_UP_TIMEOUT_SECONDS = 10.0
 SLOW_HUB_TIMEOUT_SECONDS = 5.0
+FORWARDING_INTERVAL_SECONDS = 5.0
 
 
 class HubCoverage:
-    def __init__(self, catalog: Catalog, links: HubLinks) -> None:
+    def __init__(self, site_name: str, catalog: Catalog, links: HubLinks) -> None:
+        self._site_name = site_name
         self._catalog = catalog
         self._links = links
         self._exchange_counts: dict[HubLink, int] = {}
+        self._forwarded_syncs: dict[str, CompletedSync] = {}  # Of the hubs that this site cannot dial.
+        self._forwarding_time = -math.inf
 
     def restart(self) -> None:
         """Count only the syncs that begin after this call."""
         self._exchange_counts = {link: link.exchange_count for link in self._links}
+        self._forwarded_syncs, self._forwarding_time = {}, -math.inf
 
     @property
     def has_same_members(self) -> bool:
@@ -28,11 +38,15 @@ class HubCoverage:
         return [link.name for link in self._links if not self._covers_hub(link)]
 
     def list_unconfirmed_hubs(self) -> list[str]:
-        return [link.name for link in self._links if link.completed_sync and link.completed_sync.is_hub_unconfirmed]
+        syncs = {link.name: self._forwarded_syncs.get(link.name) or link.completed_sync for link in self._links}
+        return [name for name, sync in syncs.items() if sync and sync.is_hub_unconfirmed]
 
     async def wait_until_complete(self, timeout_seconds: float) -> bool:
         if not self.has_same_members:
             self.restart()
+        is_due = get_time() >= self._forwarding_time + FORWARDING_INTERVAL_SECONDS
+        if is_due and not self._covers_enough_hubs():
+            await self._ask_through_hubs()
         if not await self._links.changed.wait_until(self._covers_enough_hubs, timeout_seconds):
             return False
         for hub_name in self.list_awaited_hubs():
@@ -40,6 +54,18 @@ class HubCoverage:
                 await self._links.changed.wait_until(lambda: not self.list_awaited_hubs(), timeout_seconds)
                 return False
         return self.has_same_members
+
+    async def _ask_through_hubs(self) -> None:
+        """Read the vectors of the hubs that this site cannot dial. Their records come through the others."""
+        syncs, links, self._forwarding_time = self._forwarded_syncs, self._links, get_time()
+        for link in links.list_reachable():
+            syncs.pop(link.name, None)
+        if names := links.list_unreachable_names():
+            request = SyncSiteState(self._site_name, "coverage")
+            for name, answer in (await collect_site_states(links, request, [link.name for link in links])).items():
+                if name in names and (hub := answer.hub):
+                    flags = hub.is_ready, hub.is_unconfirmed, hub.may_have_lost_records, hub.is_salvaging
+                    syncs[name] = CompletedSync(0, answer.heads, *flags)
 
     async def wait_for_reachable_hubs(self) -> None:
         """A hub that is only slow, or between two polls, should cause no presumption."""
@@ -54,7 +80,7 @@ class HubCoverage:
         return not names or (len(names) == 1 and set(self.list_unconfirmed_hubs()) <= set(names))
 
     def _covers_hub(self, link: HubLink) -> bool:
-        completed = link.get_sync_after(self._exchange_counts.get(link, 0))
+        completed = self._forwarded_syncs.get(link.name) or link.get_sync_after(self._exchange_counts.get(link, 0))
         if completed is None or not completed.is_hub_ready:  # A recovering hub may have lost its copy of a record.
             return False
         return covers(self._catalog.vector.heads, completed.pending_heads)

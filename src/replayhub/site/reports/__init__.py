@@ -1,1 +1,1 @@
-"""Mirrors the agents' state to the hubs (R16)."""
+"""Mirrors the agents' state to the hubs (Q4)."""

@@ -1,4 +1,4 @@
-"""Encodes the agents' commits, rejections and sessions for a report of bounded size."""
+"""Encodes the agents' commits and rejections for a report of bounded size."""
 
 import asyncio
 import zlib
@@ -8,10 +8,9 @@ import msgspec
 
 from replayhub.catalog.dot_sets import DotSet, export_dot_set
 from replayhub.catalog.view import CatalogView
-from replayhub.site.agents.cursors import Cursor, CursorStore, merge_session_ids
+from replayhub.site.agents.cursors import Cursor
 from replayhub.site.agents.rejections import find_rejected_positions
-from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES, MAX_REMOVED_ID_COUNT, AgentHistory, RemovedIds
-from replayhub.transport.messages.status import MAX_AGENT_COUNT
+from replayhub.transport.messages.replication import MAX_MIRRORED_BYTES
 
 EMPTY_PORTABLE_SET = zlib.compress(msgspec.msgpack.encode([1, [], [], {}]))  # It names no stream.
 
@@ -63,23 +62,3 @@ class CursorExporter:
             positions = find_rejected_positions(self._catalog, cursor.rejections)
             rejected = export_dot_set(self._catalog, DotSet(positions)) if positions else b""
         return _Export(cursor, export_dot_set(self._catalog, cursor.committed), rejected)
-
-
-def export_histories(store: CursorStore, removals: dict[str, tuple[str, ...]]) -> dict[str, AgentHistory]:
-    """Return the histories of all cursors, and of as many of the latest `removals` as the report can hold."""
-
-    def export_history(cursor: Cursor) -> AgentHistory:
-        removed = store.read_removed_ids(cursor.agent)
-        return AgentHistory(
-            merge_session_ids(cursor.fenced_session_ids),
-            cursor.owner_id,
-            cursor.creation_id,
-            cursor.revision,
-            cursor.committer_id,
-            cursor.open_count,
-            RemovedIds(removed.session_ids[:MAX_REMOVED_ID_COUNT], removed.creation_ids[:MAX_REMOVED_ID_COUNT]),
-        )
-
-    removed_names = list(removals)[: max(0, MAX_AGENT_COUNT - len(store.by_agent))]
-    cursors = [*(Cursor(name, fenced_session_ids=removals[name]) for name in removed_names), *store.by_agent.values()]
-    return {cursor.agent: export_history(cursor) for cursor in cursors}

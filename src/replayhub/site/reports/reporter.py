@@ -1,21 +1,26 @@
-"""Mirrors the site's cursors and status to the hubs, for recovery, retention and monitoring (R16)."""
+"""Mirrors the site's cursors and status to the hubs, for recovery, retention and monitoring (Q4).
+
+The site sends each report to a majority of the hubs, which forward it to the others.
+"""
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Callable, Iterable
 
 from replayhub.concurrency import gather_all, get_time
-from replayhub.errors import ConflictError, ReplayHubError
+from replayhub.errors import ReplayHubError
 from replayhub.node.base import Node
 from replayhub.node.links import UNPACED_HUB_COUNT, HubLink
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import CursorStore
 from replayhub.site.catalog.orphaned_adds import OrphanedAdds
-from replayhub.site.reports.encoding import CursorExporter, export_histories
+from replayhub.site.reports.encoding import CursorExporter
+from replayhub.site.reports.epochs import Epochs
 from replayhub.site.reports.quorum import SiteSync
 from replayhub.transport.messages.base import normalize_reason
-from replayhub.transport.messages.replication import Discard, SiteReport, StoreSiteReport
+from replayhub.transport.messages.replication import Discard, ReportReceipt, SiteReport, StoreSiteReport
 from replayhub.transport.messages.status import MAX_AGENT_COUNT, SiteStatus
 from replayhub.transport.service import DEFAULT_CALL_TIMEOUT_SECONDS
 
@@ -28,6 +33,7 @@ IDLE_INTERVAL_SECONDS = 60.0
 MIN_RECIPIENT_COUNT = 3
 ROTATION_REPORT_COUNT = 8  # With many hubs, this many routine reports together reach each hub once.
 RETRY_INTERVAL_SECONDS = 2.0
+HEDGE_SECONDS = 1.0  # The site then sends a report itself to each hub that may lack it.
 SYNC_TIMEOUT_SECONDS = 5.0  # With the second round, within the default timeout of `outbox discard`.
 PUSH_TIMEOUT_SECONDS = 2.0  # An agent waits for it, and must keep working while a hub does not answer.
 
@@ -36,11 +42,15 @@ class Reporter:
     def __init__(
         self,
         node: Node,
+        epochs: Epochs,
         cursors: CursorStore,
         tokens: AgentTokens,
         get_status: Callable[[], SiteStatus],
+        rank_hubs: Callable[[], list[HubLink]],
     ) -> None:
         self._node = node
+        self._epochs = epochs
+        self._rank_hubs = rank_hubs
         self._cursors = cursors
         self._tokens = tokens
         self._get_status = get_status
@@ -95,69 +105,77 @@ class Reporter:
         elif get_time() < self._retry_time:
             return
         # A link has a new session once its hub has restarted, which it may have done with an empty disk.
-        links = node.links.list_reachable()
-        sessions = {link: link.session for link in links if link.session not in self._informed_sessions}
-        if sessions:
-            self._informed_sessions.update(sessions[link] for link in await self._send_report(list(sessions)))
+        sessions = {link.name: link.session for link in node.links.list_reachable()}
+        names = {name for name, session in sessions.items() if session not in self._informed_sessions}
+        if names:
+            if not self._informed_sessions:
+                names.update(node.links.list_unreachable_names())
+            receipts = await self._send_report(await self._create_report(), names)
+            self._informed_sessions.update(session for name, session in sessions.items() if name in receipts)
             self._retry_time = get_time() + RETRY_INTERVAL_SECONDS
 
-    async def push_report(self) -> None:
-        """Send a report now. `report_if_due` retries for the hubs that do not store it."""
-        if self._node.is_ready and (links := self._node.links.list_reachable()):
-            await self._send_report(links, PUSH_TIMEOUT_SECONDS)
-
-    async def sync_reports(self) -> list[HubLink]:
-        """Send a report now, and return the hubs that answered. A hub keeps one of a higher version."""
-        links = self._node.links.list_reachable() if self._node.is_ready else []
-        return await self._send_report(links, SYNC_TIMEOUT_SECONDS)
+    async def confirm_report(self, timeout_seconds: float = SYNC_TIMEOUT_SECONDS) -> SiteReport | None:
+        """Q2: send a report now, and return it if a majority stores it. `report_if_due` retries for the others."""
+        node = self._node
+        if not node.is_ready:
+            return None
+        sync, report = SiteSync(node.name, node.catalog, node.links), await self._create_report()
+        receipts = await self._send_report(report, {link.name for link in node.links}, timeout_seconds)
+        incarnations = {name: receipt.incarnation for name, receipt in receipts.items()}
+        return report if await sync.confirm_report(report.version, incarnations) else None
 
     async def confirm_discards(self, discards: Iterable[Discard]) -> set[Discard]:
-        """Q2: send a report now, and return those of `discards` that a majority stores."""
-        sync = SiteSync(self._node.catalog, self._node.links)
-        return await sync.find_confirmed(await self.sync_reports(), discards)
+        """Return those of `discards` that a majority stores."""
+        report = await self.confirm_report()
+        return set(discards).intersection(report.discards) if report else set()
 
     async def _send_report(
-        self, links: list[HubLink], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS
-    ) -> list[HubLink]:
-        """Return those of `links` that answered."""
-        report = await self._create_report()
+        self, report: SiteReport, hub_names: set[str], timeout_seconds: float = DEFAULT_CALL_TIMEOUT_SECONDS
+    ) -> dict[str, ReportReceipt]:
+        """Return the receipts of those of `hub_names` that hold `report`, or a later one of this process."""
         self._has_reported_lag = report.status.download_lag_seconds > 0
-        answered_links = []
+        links, receipts = [link for link in self._rank_hubs() if link.name in hub_names], {}
+        deadline, has_sent = get_time() + timeout_seconds, asyncio.Event()
 
-        async def send_to_hub(link: HubLink) -> None:
+        async def send_to_hub(link: HubLink, relay_names: list[str]) -> None:
             try:
-                await self._store_report(link, report, timeout_seconds)
+                receipt = await link.channel.call(StoreSiteReport(report, relay_names), deadline - get_time())
             except ReplayHubError as error:
                 if link.name not in self._errors:
                     logger.warning("%s did not store this site's report: %s", link.name, error)
                 self._errors[link.name] = f"{link.name} did not store the report: {error}"
-            else:
-                answered_links.append(link)
-                self._errors.pop(link.name, None)
+                return
+            if receipt.previous_disk and self._epochs.is_later_than_disk(receipt.previous_epoch, receipt.previous_disk):
+                if self._node.is_ready:
+                    await self._node.disk.begin_recovery(f"{link.name} stores a report from a later state of its disk")
+                return
+            relayed = {key: item for key, item in receipt.relayed_answers.items() if key in relay_names}
+            receipts.update({link.name: receipt} | {key: item for key, item in relayed.items() if item.is_stored})
 
-        await gather_all(*map(send_to_hub, links))
-        return answered_links
+        async def send_to_majority() -> None:
+            await gather_all(*(send_to_hub(link, relay_names) for link, relay_names in forwarding.items()))
+            has_sent.set()
 
-    async def _store_report(self, link: HubLink, report: SiteReport, timeout_seconds: float) -> None:
-        previous_disk = await link.channel.call(StoreSiteReport(report), timeout_seconds)
-        await self._node.disk.check_witness(previous_disk, link.name)
-        disk = self._node.disk.get_version()
-        if (
-            previous_disk
-            and previous_disk.generation == disk.generation
-            and previous_disk.commit_count > disk.commit_count
-        ):
-            raise ConflictError("It holds one from a later state of this disk.")
+        async def send_to_rest() -> None:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(has_sent.wait(), HEDGE_SECONDS)
+            missed_links = [link for link in links if link not in forwarding and link.name not in receipts]
+            await gather_all(*(send_to_hub(link, []) for link in missed_links))
+
+        forwarding = _assign_forwarding(links[: len(list(self._node.links)) // 2 + 1], hub_names)
+        await gather_all(send_to_majority(), send_to_rest())
+        for name in receipts:
+            self._errors.pop(name, None)
+        return receipts
 
     async def _create_report(self) -> SiteReport:
         node = self._node
         async with self._export_lock:
             # These are read in one step, so the report's version is that of its contents.
             status, cursors = self._get_status().limit_reasons(), list(self._cursors.by_agent.values())
-            version = node.disk.recovery_count, node.disk.get_version()
+            version = self._epochs.number, node.disk.get_version()
             withdrawals = node.database.get_value(DISCARDS_KEY, list[Discard]) or [], self._tokens.revoked_hashes
-            removals = self._cursors.read_removals(MAX_AGENT_COUNT)
-            histories = export_histories(self._cursors, removals)
+            tickets = self._cursors.collect_tickets(MAX_AGENT_COUNT)
             committed, rejected, self._omitted_names = await self._exporter.export_cursors(cursors)
         return SiteReport(
             status,
@@ -166,9 +184,17 @@ class Reporter:
             *withdrawals,
             rejected,
             node.environment.get_wall_time(),
-            removed_agents={name: next(iter(ids), None) for name, ids in removals.items()},
+            tickets=tickets,
             abandoned_adds=self.abandoned.adds,
             abandoned_hub_names=self.abandoned.hub_names,
             abandoned_bounds=self.abandoned.bounds,
-            histories=histories,
         )
+
+
+def _assign_forwarding(links: list[HubLink], hub_names: set[str]) -> dict[HubLink, list[str]]:
+    """Spread the rest of `hub_names` evenly over those of `links` that reach them."""
+    forwarding: dict[HubLink, list[str]] = {link: [] for link in links}
+    for name in sorted(hub_names - {link.name for link in links}) if links else ():
+        peers = [link for link in links if link.state and name not in link.state.unreachable_hubs]
+        forwarding[min(peers or links, key=lambda link: len(forwarding[link]))].append(name)
+    return forwarding

@@ -14,6 +14,7 @@ from replayhub.transport.messages.base import (
     Reason,
     Request,
     SegmentIds,
+    Ticket,
     WaitSeconds,
 )
 from replayhub.transport.messages.status import SegmentEntry
@@ -40,6 +41,7 @@ PublicationStatus = Literal["queued", "saved", "pruned", "unknown"]
 
 class _WitnessRequest(Request[R], Generic[R], kw_only=True):
     witnessed_disk: DiskVersion | None = None  # The latest `disk` of a response. It reveals a rollback of the site.
+    ticket: Ticket = ""  # From the latest open. With it, the process keeps its name even if the site loses that open.
 
 
 class SessionRequest(_WitnessRequest[R], Generic[R]):
@@ -63,16 +65,9 @@ class Checkpoint(msgspec.Struct):
     cursor: str
 
 
-class OpenNumber(msgspec.Struct):
-    """Orders the sessions of one agent. `site.cursors.Cursor` describes the fields."""
-
-    creation_id: str | None
-    open_count: Count
-
-
 class OpenedCheckpoint(Checkpoint):
     disk: DiskVersion | None = None  # Contains the session.
-    number: OpenNumber | None = None
+    ticket: Ticket = ""
 
 
 class GetDiskGeneration(Request[int]):
@@ -87,7 +82,10 @@ class GetInitialCheckpoint(Request[Checkpoint]):
 
 
 class OpenAgent(SessionRequest[OpenedCheckpoint]):
-    """Fences any other session, and returns the committed cursor. What is handed but not committed comes again."""
+    """Fences any other session, and returns the committed cursor. What is handed but not committed comes again.
+
+    Raises SiteStartingError before the site's start. A plain open then stays pending, and takes effect with the start.
+    """
 
     start: Start = "all"
     checkpoint: Checkpoint | None = None  # Becomes the committed cursor. Except in a retry, it needs a new `session`.
@@ -96,7 +94,7 @@ class OpenAgent(SessionRequest[OpenedCheckpoint]):
     yielded_ids: SegmentIds = []  # What `previous_session` yielded after `checkpoint`. It does not come again.
     yielded: Checkpoint | None = None  # From `CreateCheckpoint`. It covers what no longer fits `yielded_ids`.
     rejected_ids: SegmentIds = []  # What this process has rejected.
-    previous_number: OpenNumber | None = None  # The `number` of `previous_session`.
+    is_resumed: bool = False  # It replaces a session that the site has lost, and so keeps `ticket`.
 
 
 class Delivery(msgspec.Struct, gc=False):
@@ -208,6 +206,7 @@ class Commit(SessionRequest[Checkpoint]):
 
 class RejectResult(msgspec.Struct):
     disk: DiskVersion | None = None  # Contains the rejection.
+    is_confirmed: bool = False  # A majority of the hubs stores it (Q2).
 
 
 class RejectSegment(SessionRequest[RejectResult]):

@@ -36,6 +36,8 @@ Reason = Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_TEXT_LENGTH)]
 NodeUrl = Annotated[str, msgspec.Meta(pattern=r"\Ahttps://[A-Za-z0-9._:\[\]-]+\Z", max_length=300)]
 Address = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9._:\[\]-]+:[0-9]{1,5}\Z", max_length=290)]
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+# Q5: a site's epoch and commit count, in 16 hex digits each, so later tickets compare higher. The empty one is lowest.
+Ticket = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{32})?\Z")]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 Timestamp = Annotated[float, msgspec.Meta(ge=0, le=1e12)]  # Excludes NaN and infinity, whose age cannot be displayed.
 
@@ -92,7 +94,7 @@ class Upload(msgspec.Struct, frozen=True):
     is_replica: bool = False
     is_incompressible: bool = False  # The publisher has tried a sample, so the site sends the segment raw at once.
     slow_hubs: str | None = None  # Comma-separated: the sender's suspects, and the last choices for the second copy.
-    session: Name | None = None  # Of the `Agent` that publishes. A site refuses that of a removed agent.
+    ticket: Ticket = ""  # Of the `Agent` that publishes. A site refuses that of a removed agent.
     save_time: Timestamp | None = None  # Only from an operator: `Add.time` in the catalog of a removed hub.
     earliest_save_time: Timestamp | None = None  # `Add.earliest_time` in that catalog.
     replaced_stream: StreamId | None = None  # With `save_time`, this and `replaced_sequence` are the dot of that add.
@@ -109,7 +111,7 @@ class Upload(msgspec.Struct, frozen=True):
             raise ValueError("earliest_save_time needs a save_time that is not earlier")
 
     def get_path(self) -> str:
-        fields = {"agent": self.agent, "site": self.site, "slow_hubs": self.slow_hubs, "session": self.session}
+        fields = {"agent": self.agent, "site": self.site, "slow_hubs": self.slow_hubs, "ticket": self.ticket or None}
         if self.upload_id:
             fields |= {"upload_id": self.upload_id, "size": str(self.size), "start": str(self.start)}
             fields["is_open"] = "true" if self.is_open else None

@@ -6,7 +6,7 @@ import msgspec
 
 from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.agent import Delivery
-from replayhub.transport.messages.base import Count, Names, Request, SegmentIds
+from replayhub.transport.messages.base import Count, Names, Request, SegmentIds, Ticket
 
 MAX_SAMPLE_COUNT = 4096
 
@@ -18,7 +18,7 @@ class LocateSegment(Request[Delivery]):
 
     id: SegmentId
     agent: Name | None = None  # Set by a pull that now reads the segment. The cache need not keep it for that agent.
-    session: Name | None = None  # Of that pull. A site refuses that of a removed agent.
+    ticket: Ticket = ""  # Of that pull. A site refuses that of a removed agent.
 
 
 class FindExcluded(Request[list[str]]):

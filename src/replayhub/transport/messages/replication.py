@@ -13,6 +13,7 @@ from replayhub.transport.messages.base import (
     Names,
     Request,
     SegmentIds,
+    Ticket,
     Timestamp,
     Upload,
 )
@@ -119,8 +120,6 @@ class RegisterSite(Request[Empty]):
 MAX_ABANDONED_ADD_COUNT = 256
 MAX_DISCARD_COUNT = 10_000
 MAX_REVOKED_TOKEN_COUNT = 10_000
-MAX_FENCED_SESSION_COUNT = 16  # Of one agent.
-MAX_REMOVED_ID_COUNT = 8  # Of each kind, for one agent name.
 SHORT_SESSION_ID_LENGTH = 12
 MAX_MIRRORED_BYTES = 4 * 1024 * 1024  # Of all the dot sets in one report.
 MAX_REPORTED_STATUS_BYTES = 512 * 1024
@@ -136,44 +135,32 @@ class Discard(msgspec.Struct, array_like=True, frozen=True):
     nonce: int  # Distinguishes it from an earlier discard of the same segment.
 
 
-_ShortSessionId = Annotated[str, msgspec.Meta(max_length=SHORT_SESSION_ID_LENGTH)]
+def format_ticket(epoch: int, commit_count: int) -> str:
+    return f"{epoch:016x}{commit_count:016x}"
 
 
-class RemovedIds(msgspec.Struct, array_like=True, frozen=True):
-    """Identifies the removed agents of one name, latest first. The name may be in use again."""
+class AgentTickets(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Q5: when each event last happened to an agent name. An event of an earlier release has the empty ticket."""
 
-    session_ids: tuple[_ShortSessionId, ...] = ()
-    creation_ids: tuple[_ShortSessionId, ...] = ()  # An empty one stands for an agent of an earlier release.
-
-
-class AgentHistory(msgspec.Struct, array_like=True, frozen=True):
-    """Orders an agent's processes and commits. `site.cursors.Cursor` describes the fields."""
-
-    fenced_ids: Annotated[tuple[_ShortSessionId, ...], msgspec.Meta(max_length=MAX_FENCED_SESSION_COUNT)] = ()
-    owner_id: _ShortSessionId | None = None
-    creation_id: _ShortSessionId | None = None
-    revision: Count = 0
-    committer_id: _ShortSessionId | None = None
-    open_count: Count = 0
-    removed: RemovedIds = RemovedIds()
-
-    def __post_init__(self) -> None:
-        if max(len(self.removed.session_ids), len(self.removed.creation_ids)) > MAX_REMOVED_ID_COUNT:
-            raise ValueError(f"removed has over {MAX_REMOVED_ID_COUNT} IDs of one kind")
+    owner: Ticket = ""  # An open, load or removal. A process with a lower ticket is fenced.
+    removal: Ticket = ""  # A process with a lower ticket may not publish either.
+    reset: Ticket = ""  # A removal, even one that only a void report shows. Earlier rejections do not apply.
+    revision: Ticket = ""  # A change of the committed cursor or of the rejections.
+    session_id: Annotated[str, msgspec.Meta(max_length=SHORT_SESSION_ID_LENGTH)] | None = None  # Of `owner`, shortened.
 
 
 class SiteReport(msgspec.Struct):
     status: SiteStatus
     committed_cursors: PortableSets
-    recovery_count: Count
+    epoch: Count = msgspec.field(name="recovery_count")  # Releases before 0.3.0 counted their recoveries instead.
     disk: DiskVersion
     discards: Annotated[list[Discard], msgspec.Meta(max_length=MAX_DISCARD_COUNT)] = []
     revoked_token_hashes: Annotated[list[str], msgspec.Meta(max_length=MAX_REVOKED_TOKEN_COUNT)] = []  # Of agents.
     rejected_sets: PortableSets = {}
     time: Timestamp | None = None  # By the site's clock, like the times in `status`.
-    # The last session ID of each, if the site knew it.
-    removed_agents: Annotated[dict[Name, Name | None], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}
-    histories: Annotated[dict[Name, AgentHistory], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}
+    removed_agents: Annotated[dict[Name, Name | None], msgspec.Meta(max_length=MAX_AGENT_COUNT)] = {}  # Before 0.3.0.
+    # Of the agents, and of the latest removed ones.
+    tickets: Annotated[dict[Name, AgentTickets], msgspec.Meta(max_length=2 * MAX_AGENT_COUNT)] = {}
     known_agent_names: list[Name] = []  # Set by the hub: the agents of every report that it has stored, void ones too.
     abandoned_adds: Annotated[list[Add], msgspec.Meta(max_length=MAX_ABANDONED_ADD_COUNT)] = []  # No hub had them.
     void_cursors: PortableSets = {}  # Set by the hub: the `committed_cursors` of a void report, which may be forged.
@@ -183,13 +170,35 @@ class SiteReport(msgspec.Struct):
 
     @property
     def version(self) -> tuple[int, int]:
-        return self.recovery_count, self.disk.commit_count
+        return self.epoch, self.disk.commit_count
+
+    def collect_tickets(self) -> dict[str, AgentTickets]:
+        """A report of an earlier release has no tickets. Its events count as simultaneous with it."""
+        ticket = format_ticket(*self.version)
+        removed = dict.fromkeys(self.removed_agents, AgentTickets(ticket, ticket, ticket, ticket))
+        return removed | dict.fromkeys(self.committed_cursors, AgentTickets(revision=ticket)) | self.tickets
 
 
-class StoreSiteReport(Request[DiskVersion | None]):
-    """Mirrors a site's cursors and status. The response is the disk version of the report that the hub held before."""
+class ReportReceipt(msgspec.Struct):
+    incarnation: Count  # Of the hub.
+    is_stored: bool
+    previous_epoch: Count = 0  # With `previous_disk`, the version of the valid report that the hub held before.
+    previous_disk: DiskVersion | None = None
+    relayed_answers: dict[str, "ReportReceipt"] = {}
+
+
+class StoreSiteReport(Request[ReportReceipt]):
+    """Mirrors a site's cursors and status, unless the hub holds a later report. It forwards them to `relay_names`."""
 
     report: SiteReport
+    relay_names: Names = []
+
+
+class ForwardSiteReport(Request[ReportReceipt]):
+    site: Name
+    data: bytes  # As in `ReportCopy`.
+    time: Timestamp | None = None  # As in `ReportCopy`. None if the site has just sent the report.
+    relay_names: Names = []
 
 
 class ReportCopy(msgspec.Struct):
@@ -205,7 +214,7 @@ class CopySiteReport(Request[ReportCopy | None]):
 
 class ReportStamp(msgspec.Struct, frozen=True, array_like=True):
     root_hash: str  # Identifies the credential that sent the report.
-    order: tuple[tuple[int, int], bool, float]  # Its `version`, whether it has `histories`, and its `time`.
+    order: tuple[tuple[int, int], float]  # Its `version` and its `time`.
 
 
 class ListReportStamps(Request[dict[Name, ReportStamp]]):

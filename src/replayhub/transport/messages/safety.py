@@ -107,5 +107,13 @@ class AcknowledgeLosses(Request[list[str]]):
     ids: SegmentIds
 
 
-class RemoveAgent(Request[Empty]):
+class ReportConfirmation(msgspec.Struct):
+    is_confirmed: bool  # A majority of the hubs stores the site's report, so a loss of its disk undoes nothing in it.
+
+
+class RemoveAgent(Request[ReportConfirmation]):
     agent: Name
+
+
+class ConfirmReport(Request[ReportConfirmation]):
+    """Sends the site's cursors, rejections, removals and replaced tokens to the hubs now (Q2)."""

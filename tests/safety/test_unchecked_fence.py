@@ -1,4 +1,4 @@
-"""A rolled-back site that has reached no hub cannot know which processes it has fenced since the snapshot."""
+"""A rolled-back site serves no process until its start has shown which ones it has fenced since the snapshot."""
 
 import pytest
 
@@ -6,7 +6,6 @@ from replayhub import AgentFencedError
 from replayhub.transport.messages.safety import RemoveAgent
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="ES5: a fenced process is refused only later")
 def test_fenced_process_is_refused_before_the_rollback_check(world):
     agent = world.open_agent()
     checkpoint = agent.state_dict()
@@ -17,7 +16,6 @@ def test_fenced_process_is_refused_before_the_rollback_check(world):
         agent.load_state_dict(checkpoint)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH2: a checkpoint does not name the rejecting process")
 def test_rejection_by_a_fenced_process_does_not_return_through_a_successor(world):
     [segment_id] = world.add_segments(1)
     fenced = world.open_agent()
@@ -25,14 +23,14 @@ def test_rejection_by_a_fenced_process_does_not_return_through_a_successor(world
     world.site.take_backup()
     world.open_agent()
     world.roll_back_site(offline_seconds=20)
-    fenced.reject(segment_id, "fenced")
+    with pytest.raises(AgentFencedError):
+        fenced.reject(segment_id, "fenced")
     successor = world.open_agent()
     successor.load_state_dict(checkpoint)
     world.advance_time(60)
     assert [segment.id for segment in successor.pull()] == [segment_id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH4: stored rejections count as the removed agent's")
 def test_offline_rejection_by_a_removed_agents_successor_outlasts_a_restart(world):
     [segment_id] = world.add_segments(1)
     world.open_agent()
@@ -47,7 +45,6 @@ def test_offline_rejection_by_a_removed_agents_successor_outlasts_a_restart(worl
     assert not list(world.open_agent().pull())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH3: a rolled-back disk does not know of the removal")
 def test_removed_agents_checkpoint_that_is_loaded_offline_withholds_no_rejected_segment(world):
     rejected_id, _ = world.add_segments(2)
     agent = world.open_agent()
@@ -63,16 +60,7 @@ def test_removed_agents_checkpoint_that_is_loaded_offline_withholds_no_rejected_
     assert [segment.id for segment in world.open_agent().pull()] == [rejected_id]
 
 
-@pytest.mark.parametrize(
-    "is_rolled_back",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="MH6: the merge drops the load"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_rolled_back", [False, True])
 def test_load_by_a_removed_agents_successor_outlasts_its_process(world, is_rolled_back):
     world.add_segments(1)
     agent = world.open_agent()
