@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from replayhub.errors import StorageFullError
 from replayhub.store.volume import Chunk, DiskError, TemporaryFile, Volume
 
-MAX_DEFERRED_FILE_BYTES = 256 * 1024
+MAX_DEFERRED_FILE_BYTES = 512 * 1024
 
 
 class MemoryFile:

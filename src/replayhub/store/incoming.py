@@ -19,7 +19,7 @@ from replayhub.store.volume import Chunk, TemporaryFile, Volume
 MAX_BATCH_SECONDS = 0.05  # On a slow link, followers do not wait for a full block.
 MAX_AWAITED_BYTES = 4 * 1024 * 1024  # A longer range starts before all of it has arrived.
 RETENTION_FACTOR = 3  # A single transfer then keeps 48 MiB.
-MAX_INLINE_HASH_BYTES = 256 * 1024  # Hashing a smaller file takes less time than a thread switch.
+MAX_INLINE_HASH_BYTES = 512 * 1024  # Hashing a smaller file takes less time than a thread switch.
 
 
 class _Batch(NamedTuple):
@@ -126,7 +126,7 @@ class IncomingSegment:
         if self._batch:
             if self._hashing and self._writer.needs_commit(self._batch_offset):
                 await asyncio.shield(self._hashing)
-            view = await self._writer.reserve_range(self._batch_offset, self.received_bytes)
+            view = await self._writer.reserve_range(self._batch_offset, self.received_bytes, self._batch[0])
             if self._hashing and self._hashing.done():
                 self._hashing.result()
                 self._hashing = None
@@ -150,7 +150,7 @@ class IncomingSegment:
     def _copy_and_hash(self, batches: list[_Batch]) -> None:
         for parts, view, _ in batches:
             unfilled = view
-            for part in parts:
+            for part in () if parts[0] is view else parts:
                 unfilled[: len(part)], unfilled = part, unfilled[len(part) :]
             self._verifier.update(view)
 
