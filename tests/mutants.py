@@ -74,8 +74,8 @@ MUTANTS = {
     "R6-hash": Mutant(
         "A hub vouches for a replica without hashing it",
         "hub/replicas/store.py",
-        " if await self.verify_replica(item, from_disk=True)]",
-        "]",
+        "await self._verify_from_disk(self.list_held(segment_ids))",
+        "self.list_held(segment_ids)",
         "test_repair.py::test_surplus_replica_is_kept_until_an_undetected_damaged_copy_is_repaired",
         "without two other copies",
     ),

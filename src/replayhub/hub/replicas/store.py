@@ -26,6 +26,7 @@ from replayhub.transport.messages.base import Upload
 logger = logging.getLogger(__name__)
 
 DELETION_BATCH_SIZE = 256
+VERIFICATION_BATCH_SIZE = 32
 REQUEST_SIZE_LIFETIME_SECONDS = 3.0
 DISK_STALL_SECONDS = 30.0
 
@@ -320,10 +321,20 @@ class ReplicaStore:
         ]
 
     async def vouch_for_replicas(self, segment_ids: Iterable[str]) -> list[str]:
-        verified_ids = [item for item in self.list_held(segment_ids) if await self.verify_replica(item, from_disk=True)]
+        verified_ids = await self._verify_from_disk(self.list_held(segment_ids))
         errors = await self._files.sync_each_name(verified_ids)
         # R6: a marked replica is never vouched for, so two hubs that evict concurrently cannot count each other.
         return self.list_held(segment_id for segment_id in verified_ids if segment_id not in errors)
+
+    async def _verify_from_disk(self, segment_ids: list[str]) -> list[str]:
+        """Return the IDs of the good replicas. Small ones share a thread call, and the others follow one by one."""
+        intact_ids: set[str] = set()
+        replicas = self.index.get_replicas(segment_ids)
+        small_ids = [item.id for item in replicas if item.size <= small_segments.MAX_SMALL_SEGMENT_BYTES]
+        for start in range(0, len(small_ids), VERIFICATION_BATCH_SIZE):
+            async with self._locks.hold(*(batch := small_ids[start : start + VERIFICATION_BATCH_SIZE])):
+                intact_ids.update(await self.read_small_replicas(batch))
+        return [item for item in segment_ids if item in intact_ids or await self.verify_replica(item, from_disk=True)]
 
     async def verify_replica(
         self, segment_id: str, *, from_disk: bool = False, should_decompress: bool = False
