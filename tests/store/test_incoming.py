@@ -163,3 +163,31 @@ def test_waiting_blocks_are_hashed_together_so_that_a_busy_event_loop_does_not_l
         assert Path(files.volume.get_path(segment_id)).read_bytes() == data
 
     measure_transfer()
+
+
+def test_retained_blocks_are_the_senders_own_and_outlast_the_transfer(tmp_path):
+    segment_id, data = create_segment(random.Random(0), 20 * BLOCK_BYTES)
+    blocks = [allocate_block() for _ in range(20)]
+
+    async def yield_blocks():
+        for index, block in enumerate(blocks):
+            block[:] = data[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES]
+            yield block
+
+    async def transfer_segment():
+        files = SegmentFiles(DiskVolume(tmp_path, is_durable=True), run_in_thread)
+        with contextlib.ExitStack() as stack:
+            async with files.create_incoming(segment_id, len(data)) as incoming:
+                follow_chunks = stack.enter_context(incoming.open_follower(UPLOAD_CHUNK_BYTES))
+                retention = contextlib.ExitStack()
+                retention.enter_context(incoming.retain_blocks())
+                await incoming.receive(yield_blocks())
+                await incoming.publish_durably()
+            with retention:
+                chunks = [chunk async for chunk in follow_chunks(0, len(data))]
+                assert all(chunk.obj is block.obj for chunk, block in zip(chunks, blocks, strict=True))
+            chunks = [chunk async for chunk in follow_chunks(0, len(data))]
+            assert not any(chunk.obj is block.obj for chunk, block in zip(chunks, blocks, strict=True))
+            assert b"".join(chunks) == data
+
+    asyncio.run(transfer_segment())
