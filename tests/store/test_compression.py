@@ -13,6 +13,7 @@ from replayhub.errors import InvalidSegmentError, StorageFullError
 from replayhub.segment.encoding import encode_segment
 from replayhub.segment.header import decode_header
 from replayhub.segment.stored_file import StoredFileVerifier, decode_stored_header
+from replayhub.store import zstd_contexts
 from replayhub.store.compression import open_stored_file
 from replayhub.store.decompression import decompress_chunks, verify_decompressed
 from replayhub.store.disk import DiskTemporaryFile, DiskVolume
@@ -203,3 +204,17 @@ def test_volume_of_a_site_refuses_a_compressed_file(files):
     stored = build_stored_file(DATA)
     with pytest.raises(InvalidSegmentError, match="Not a valid segment"):
         asyncio.run(receive_file())
+
+
+def test_pool_keeps_its_last_context_only_while_it_is_in_use(monkeypatch):
+    pool = zstd_contexts.ContextPool(object)
+
+    def release_and_acquire():
+        pool.release_oldest()
+        with pool.acquire_context() as context:
+            return context
+
+    context = release_and_acquire()
+    assert release_and_acquire() is context
+    monkeypatch.setattr(zstd_contexts, "MAX_IDLE_SECONDS", 0.0)
+    assert release_and_acquire() is not context

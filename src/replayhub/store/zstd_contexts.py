@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Generic, TypeVar
@@ -16,12 +17,14 @@ COMPRESSION_THREAD_COUNT = 2  # The long-range search is serial, and takes half 
 JOB_BYTES = 2 * 1024 * 1024
 MAX_IDLE_CONTEXT_COUNT = 2
 RELEASE_INTERVAL_SECONDS = 30.0
+MAX_IDLE_SECONDS = 300.0  # Of the last context. It should outlast the gap between two publications of a site.
 
 
 class ContextPool(Generic[T]):
     def __init__(self, create_context: Callable[[], T]) -> None:
         self._create_context = create_context
         self._idle_contexts: deque[T] = deque(maxlen=MAX_IDLE_CONTEXT_COUNT)
+        self._last_use_time = 0.0
 
     @contextlib.contextmanager
     def acquire_context(self) -> Iterator[T]:
@@ -31,9 +34,11 @@ class ContextPool(Generic[T]):
             yield context
         finally:
             self._idle_contexts.append(context)
+            self._last_use_time = time.monotonic()
 
     def release_oldest(self) -> None:
-        if self._idle_contexts:
+        is_in_use = time.monotonic() - self._last_use_time < MAX_IDLE_SECONDS
+        if len(self._idle_contexts) > is_in_use:
             self._idle_contexts.popleft()
 
 
