@@ -98,7 +98,7 @@ class Hub(Node):
         self.author = RecordWriter(environment, self.catalog, self.clock, self._check_writable)
         tie_breaker = ConflictResolver(self.catalog.settings, self.author, self.durable_files, self.links)
         self.auditor.break_tie = tie_breaker.prepare_replacement
-        self.sync = AntiEntropy(self, self.get_hub_state, self.check_serving)
+        self.sync = AntiEntropy(self, self.get_hub_state, self.check_serving, self.author.has_waited_recently)
         self.catch_up = CatchUp(
             self.name, self.catalog, self.links, self.disk, self.drain_seal, self.sync.get_reported_removals
         )

@@ -1,6 +1,7 @@
 """A node's links to the member hubs, and what it last heard from each."""
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterable, Iterator
@@ -87,6 +88,8 @@ class HubLink:
         self.remote_session = 0  # The hub's `session` for this node.
         self._create_nonce = environment.create_nonce
         self._changed = changed
+        self._expedited_count = 0
+        self._expedited = Signal()
 
     @property
     def is_accepting(self) -> bool:
@@ -106,6 +109,24 @@ class HubLink:
         """Only a sync with a ready hub proves that it has no further records: any other may have lost some (R12)."""
         completed = self.get_sync_after(exchange_count)
         return completed is not None and completed.is_hub_ready
+
+    @contextlib.contextmanager
+    def expedite_polls(self) -> Iterator[None]:
+        """Suspend `pause_polls` while the caller waits for a record of the hub."""
+        self._expedited_count += 1
+        self._expedited.notify()
+        try:
+            yield
+        finally:
+            self._expedited_count -= 1
+
+    async def pause_polls(self) -> float:
+        """Wait as long as the hub has asked for, unless polls are expedited. Return the seconds waited."""
+        if not self.pause_seconds:
+            return 0.0
+        start_time = get_time()
+        await self._expedited.wait_until(lambda: self._expedited_count, self.pause_seconds)
+        return get_time() - start_time
 
     def observe_state(self, state: HubState) -> None:
         is_new_process = self.state is None or self.state.disk.incarnation != state.disk.incarnation

@@ -33,14 +33,20 @@ def _select_adds(request: Sync) -> list[Run]:
 
 
 class AntiEntropy:
-    def __init__(self, node: Node, get_state: Callable[[], HubState], check_serving: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        node: Node,
+        get_state: Callable[[], HubState],
+        check_serving: Callable[[], None],
+        needs_confirmations: Callable[[], bool],
+    ) -> None:
         self.site_heads: dict[str, Heads] = {}
         self._node = node
         self._catalog = node.catalog
         self._get_state = get_state
         self._check_serving = check_serving
         self._trust = node.follower.peer_checks = PeerAuthenticator(node.name, node.links, node.environment.signer)
-        self._relays = RelaySchedule(node.catalog, node.links, node.environment.random)
+        self._relays = RelaySchedule(node.catalog, node.links, node.environment.random, needs_confirmations)
         node.follower.report_missed_records = self._relays.broadcast_records
         self._witnesses = PeerWitnesses(node.database, node.links, node.disk)
         node.follower.check_witness = self._witnesses.check_version
@@ -173,8 +179,7 @@ class AntiEntropy:
             await asyncio.sleep(POLL_SECONDS)
         else:
             wait_seconds = POLL_SECONDS if self._node.is_ready else STARTUP_POLL_SECONDS
-            if pause_seconds := link.pause_seconds:
-                await asyncio.sleep(pause_seconds)
+            pause_seconds = await link.pause_polls()
             if not await follower.exchange_records(link, max(0.0, wait_seconds - pause_seconds), POLL_ID_LIMIT):
                 await self._fetch_backlog(link)
 

@@ -1,6 +1,7 @@
 """Creates this hub's catalog records."""
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -17,6 +18,7 @@ from replayhub.segment.header import SegmentHeader
 from replayhub.transport.messages.base import Upload
 
 CONFIRMATION_TIMEOUT_SECONDS = 8.0
+RECENT_WAIT_SECONDS = 1.0
 MAX_PRUNE_PAUSE_SECONDS = 0.1
 MAX_REQUESTED_VERSION = 2**53  # Above it, versions rise by 1, so that no request can exhaust those of a key.
 
@@ -33,6 +35,11 @@ class RecordWriter:
         # R1: the origin exists only in this process, so a restored disk cannot reuse a dot. It enters version vectors
         # with its first record, so a restart without a write costs nothing.
         self._origin = environment.random.getrandbits(ORIGIN_BITS)
+        self._last_wait_time = -math.inf
+
+    def has_waited_recently(self) -> bool:
+        """Return whether requests have been waiting for a second hub to store this hub's records."""
+        return get_time() - self._last_wait_time < RECENT_WAIT_SECONDS
 
     async def publish_add(self, upload: Upload, header: SegmentHeader) -> None:
         """List a segment, unless it is listed. R4: the caller knows of two verified, durable copies."""
@@ -121,6 +128,7 @@ class RecordWriter:
         return await self._catalog.append_records(create_stream_id(self._origin, kind), records)
 
     async def _wait_for_effect(self, dot: Dot) -> Dot:
+        self._last_wait_time = get_time()
         # R2: a dot is in effect only after a second hub has committed the record and this hub has committed that fact.
         if await self._catalog.changed.wait_until(
             lambda: self._catalog.is_in_effect(dot), CONFIRMATION_TIMEOUT_SECONDS

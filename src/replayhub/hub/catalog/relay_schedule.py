@@ -6,11 +6,12 @@ the records that its sender has had for a while. A peer that still lacked one ha
 others may have, so it answers all its held polls at once.
 
 A hub that sends a peer adds more often than its budget allows tells it to pause between polls. So the number of syncs
-and of commits stops growing with the rate of saves. The nearest peer never pauses, because a save waits for one (R2).
+and of commits stops growing with the rate of saves. A peer whose save waits for an add does not pause.
+Neither does the nearest one while requests to this hub wait for a second hub's commit (R2).
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 
 from replayhub.catalog.catalog import Catalog
@@ -29,7 +30,10 @@ BURST_RESPONSE_COUNT = 4  # For each peer.
 
 
 class RelaySchedule:
-    def __init__(self, catalog: Catalog, links: HubLinks, random: Random) -> None:
+    def __init__(
+        self, catalog: Catalog, links: HubLinks, random: Random, needs_confirmations: Callable[[], bool]
+    ) -> None:
+        self._needs_confirmations = needs_confirmations
         self._catalog = catalog
         self._links = links
         self._random = random
@@ -45,7 +49,9 @@ class RelaySchedule:
         interval_seconds = self._get_interval_seconds()
         budget_time = max(now, self._budget_times.get(link.name, now)) + interval_seconds
         self._budget_times[link.name] = min(budget_time, now + (BURST_RESPONSE_COUNT + 1) * interval_seconds)
-        if not link.is_up or link is min(links, key=lambda link: link.round_trip_seconds):
+        if not link.is_up or (
+            self._needs_confirmations() and link is min(links, key=lambda link: link.round_trip_seconds)
+        ):
             return 0.0
         return min(interval_seconds, max(0.0, budget_time - now - BURST_RESPONSE_COUNT * interval_seconds))
 

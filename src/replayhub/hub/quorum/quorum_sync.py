@@ -62,7 +62,7 @@ class QuorumSync:
             self._read_generation = generation
             links.changed.notify()
         else:
-            await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            await asyncio.sleep(RETRY_INTERVAL_SECONDS * links.get_pacing_factor())
 
     async def run_rounds(self, purpose: Purpose) -> SyncOutcome:
         """A read merges all that the hubs hold. Otherwise, they exchange the prunes and settings that are in effect."""

@@ -52,9 +52,10 @@ class AddDelegation:
     async def _request_add(self, link: HubLink) -> None:
         with contextlib.suppress(ReplayHubError):
             dot = (await link.channel.call(CreateAdd(self._upload), 2 * COPY_WAIT_SECONDS)).dot
-            await self._catalog.changed.wait_until(
-                lambda: self._catalog.is_in_effect(dot) if dot else self._catalog.get_add(self._upload.id)
-            )
+            with link.expedite_polls():
+                await self._catalog.changed.wait_until(
+                    lambda: self._catalog.is_in_effect(dot) if dot else self._catalog.get_add(self._upload.id)
+                )
 
     async def wait_for_add(self, second_hub_name: str) -> None:
         """Return once the segment is listed, or `second_hub_name` is not expected to list it soon."""

@@ -60,7 +60,7 @@ class Repairer:
             if doubtful := await self._check_at_homes(replicas):
                 await self._execute_plans(doubtful, await self._surveyor.survey_hubs([item.id for item in doubtful]))
             if len(due) < SURVEY_BATCH_SIZE and self._has_space_for_batch(replicas):
-                await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+                await asyncio.sleep(CHECK_INTERVAL_SECONDS * self._node.links.get_pacing_factor())
 
     async def _check_at_homes(self, replicas: list[Replica]) -> list[Replica]:
         """Take the step of those `replicas` that concern only their homes. Return those that need a full survey."""
