@@ -29,6 +29,7 @@ from benchmarks.scale.network import (
 )
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNode, reserve_ports
+from replayhub.transport.messages.status import ListSegments
 
 SEGMENT_BYTES = 10_000
 SAVES_PER_SECOND = 15_000 / 3600
@@ -145,6 +146,15 @@ def run_scenario(scale: Scale, duration_seconds: float, site_count: int) -> None
                 for _ in range(killed_count):
                     hubs.pop(random.randrange(len(hubs))).kill()
                 _measure_phase(name, hubs, sites, lambda name=name: load.run_saves(name, duration_seconds))
+            with report_duration("`replayhub status`"):
+                network.run_command("status")
+            for node in (sites[0], next(hub for hub in network.list_nodes("hub") if hub not in hubs)):
+                node.stop()
+                with report_duration(f"a {node.role} restarts"):
+                    node.start()
+                    wait_until(
+                        lambda node=node: node.create_channel().call(ListSegments()), f"a listing at {node.name}"
+                    )
             report_figure("verified deliveries", load.verify_deliveries())
             list(pool.map(replayhub.Agent.close, agents))
             _report_resources(hubs)

@@ -1,10 +1,11 @@
 """The CPU time of all hubs together: idle, for saves of 10 kB at a steady rate, and for as many as possible."""
 
 import itertools
+import multiprocessing
 import os
 import time
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import numpy as np
 
@@ -27,6 +28,7 @@ SITE_COUNT = 40  # They only have tokens.
 SEGMENT_BYTES = 10_000
 STEADY_SAVES_PER_SECOND = 4
 THREAD_COUNT = 48
+HUBS_PER_PROCESS = 6  # At saturation, each process of THREAD_COUNT clients loads this many hubs.
 SETTLING_SECONDS = 10.0
 
 
@@ -49,6 +51,13 @@ def _save_segments(channels: list[BlockingChannel], duration_seconds: float, int
     return durations
 
 
+def _saturate_hubs(channels: list[BlockingChannel], duration_seconds: float) -> list[float]:
+    groups = [channels[start : start + HUBS_PER_PROCESS] for start in range(0, len(channels), HUBS_PER_PROCESS)]
+    with ProcessPoolExecutor(len(groups), multiprocessing.get_context("fork")) as pool:
+        futures = [pool.submit(_save_segments, group, duration_seconds, 0.0) for group in groups]
+        return [duration for future in futures for duration in future.result()]
+
+
 def run_scenario(scale: Scale, duration_seconds: float) -> None:
     with create_network(Scale(scale.hub_count, 0, 1, scale.cache_directory), SITE_COUNT) as network:
         hubs, sites = network.list_nodes("hub"), network.list_nodes("site")
@@ -61,6 +70,8 @@ def run_scenario(scale: Scale, duration_seconds: float) -> None:
             initial_cpu_seconds, start_time, durations = sum(map(read_cpu_seconds, hubs)), time.monotonic(), []
             if interval_seconds is None:
                 time.sleep(duration_seconds)
+            elif not interval_seconds:
+                durations = _saturate_hubs(channels, duration_seconds)
             else:
                 durations = _save_segments(channels, duration_seconds, interval_seconds)
             cpu_seconds, seconds = sum(map(read_cpu_seconds, hubs)) - initial_cpu_seconds, time.monotonic() - start_time

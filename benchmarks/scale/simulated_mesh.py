@@ -30,7 +30,7 @@ FAULT_COUNT = 12
 RECONNECTION_SECONDS = 4.37  # No multiple of a poll interval.
 
 
-async def _save_segment(world: ScriptedWorld, hub: Machine) -> str:
+async def save_segment(world: ScriptedWorld, hub: Machine) -> str:
     upload = world.create_upload(len(world.oracle.payloads))
     await world.create_channel(hub, world.sites[0].name).put_segment(upload, world.read_chunks(upload))
     return upload.id
@@ -44,7 +44,7 @@ async def _time_listing(world: ScriptedWorld, segment_id: str) -> float:
 
 async def measure_delay(world: ScriptedWorld, hub: Machine) -> float:
     """Save a segment at `hub`, and return the seconds from "saved" until every site lists it."""
-    return await _time_listing(world, await _save_segment(world, hub))
+    return await _time_listing(world, await save_segment(world, hub))
 
 
 async def measure_delay_after_death(world: ScriptedWorld, origin: Machine, peer: Machine) -> float:
@@ -57,7 +57,7 @@ async def measure_delay_after_death(world: ScriptedWorld, origin: Machine, peer:
 
     origin.node.catalog.append_records = cut_links
     with patch.object(AddDelegation, "send_request"):  # So `origin` creates the add.
-        segment_id = await _save_segment(world, origin)
+        segment_id = await save_segment(world, origin)
     world.partition_machines([origin])
     seconds = await _time_listing(world, segment_id)
     del origin.node.catalog.append_records

@@ -4,7 +4,8 @@ import asyncio
 import itertools
 from collections import Counter
 
-from benchmarks.scale.simulated_mesh import measure_delay, measure_delay_after_death, run_mesh
+from benchmarks.scale.simulated_mesh import measure_delay, measure_delay_after_death, run_mesh, save_segment
+from replayhub.concurrency import get_time
 from replayhub.transport.messages.replication import CopySiteReport, StoreSiteReport
 from replayhub.transport.messages.sync import Sync
 
@@ -107,3 +108,24 @@ def test_restarted_hub_copies_no_report_that_it_has():
         assert not messages
 
     run_mesh(run_scenario, 0, 4, SITE_COUNT)
+
+
+def test_frequent_adds_share_syncs_and_no_save_waits_for_a_pause():
+    async def run_scenario(world):
+        world.network.latency_seconds = 0.001
+        await asyncio.sleep(4)
+        messages, end_time = [], get_time() + 1
+
+        async def save_repeatedly(hub):
+            durations = []
+            while (start_time := get_time()) < end_time:
+                await save_segment(world, hub)
+                durations.append(get_time() - start_time)
+            return durations
+
+        world.observe_messages(lambda item: isinstance(item, Sync) and item.sender and messages.append(item))
+        durations = list(itertools.chain(*await asyncio.gather(*map(save_repeatedly, world.hubs[:3]))))
+        assert len(messages) < 7 * len(durations)  # Without pauses: 9.5.
+        assert max(durations) < 0.08  # A pause lasts 0.18 s.
+
+    run_mesh(run_scenario, 0, HUB_COUNT, 1)
