@@ -7,10 +7,14 @@ import click
 
 from benchmarks.scale import (
     agent,
+    background_work,
     cap_lag,
+    catch_up,
     damage,
     growth,
     join,
+    lagging_hubs,
+    long_partition,
     mesh,
     outage,
     partition,
@@ -23,6 +27,12 @@ from benchmarks.scale.network import Scale, VerificationError
 
 SCENARIOS = {
     "partition": partition.run_scenario,
+    "long-partition-even": long_partition.run_even_scenario,
+    "long-partition-isolated": long_partition.run_isolated_scenario,
+    "catch-up": catch_up.run_scenario,
+    "catch-up-lost": catch_up.run_lost_scenario,
+    "lagging-hubs": lagging_hubs.run_scenario,
+    "background-work": background_work.run_scenario,
     "damage": damage.run_scenario,
     "return-after-crash": outage.run_crash_scenario,
     "return-after-partition": outage.run_partition_scenario,
@@ -41,7 +51,13 @@ SCENARIOS = {
     "cap-start": cap_lag.run_start_scenario,
     "prune-space": prune.run_space_scenario,
 }
-SCENARIO_OPTIONS = {"storm": ("missed_count", "segment_bytes"), "growth": ("site_count",)}
+STORM_OPTIONS = ("missed_count", "segment_bytes")
+SCENARIO_OPTIONS = {
+    "storm": STORM_OPTIONS,
+    "catch-up": STORM_OPTIONS,
+    "catch-up-lost": STORM_OPTIONS,
+    "growth": ("site_count",),
+}
 
 
 @click.command(context_settings={"show_default": True})
@@ -61,14 +77,16 @@ SCENARIO_OPTIONS = {"storm": ("missed_count", "segment_bytes"), "growth": ("site
     default=Path(tempfile.gettempdir(), "replayhub-scale-cache"),
     help="Keeps generated catalogs between runs.",
 )
-@click.option("--missed", "missed_count", type=click.IntRange(1, 4096), default=300, help="storm: missed segments.")
-@click.option("--segment-bytes", type=click.IntRange(min=1000), default=40_000_000, help="storm: the size of each.")
+@click.option("--missed", "missed_count", type=click.IntRange(1, 4096), default=300, help="Of storm and catch-up.")
+@click.option("--segment-bytes", type=click.IntRange(min=1000), default=40_000_000, help="Of each missed one.")
 @click.option("--sites", "site_count", type=click.IntRange(2, 230), default=200, help="growth: the number of sites.")
 def run_benchmark(scenario: str, duration_seconds: float, **options: object) -> None:
     """Run one scenario under TMPDIR. A wrong answer ends it with exit status 1."""
-    own_options = {key: [options.pop(name) for name in names] for key, names in SCENARIO_OPTIONS.items()}
+    own_options = {name: options.pop(name) for name in set().union(*SCENARIO_OPTIONS.values())}
     try:
-        SCENARIOS[scenario](Scale(**options), duration_seconds, *own_options.get(scenario, ()))
+        SCENARIOS[scenario](
+            Scale(**options), duration_seconds, *map(own_options.get, SCENARIO_OPTIONS.get(scenario, ()))
+        )
     except VerificationError as error:
         raise click.ClickException(str(error)) from error
 

@@ -23,15 +23,13 @@ from replayhub.catalog.database import Database
 from replayhub.catalog.group_index import GroupIndex
 from replayhub.catalog.records import ORIGIN_BITS, Add, Kind, Run, create_stream_id
 from replayhub.concurrency import cancel_tasks, run_in_thread
-from replayhub.hub.replicas.index import ReplicaIndex
+from replayhub.hub.replicas.index import ReplicaState
 from replayhub.node.placement import Placement
 from replayhub.segment.encoding import encode_segment
 from replayhub.store.disk import DiskVolume
-from replayhub.transport.messages.base import Upload
 
 TASKS = [f"landmark-{index:02}" for index in range(24)]
 BATCH_SIZE = 500_000
-REPLICA_BATCH_SIZE = 4096
 FIRST_TIME = 1.7e9
 SECONDS_PER_SEGMENT = 1.2
 
@@ -102,24 +100,21 @@ def write_home_replicas(segment_count: int, generations: Mapping[str, int], hub_
     """Give a stopped hub the files of its home segments, with rows that name the other home and its disk generation."""
     volume = DiskVolume(data_path / "segments", is_durable=False)
     placement = Placement(dict.fromkeys(generations, 1))
-    partners: dict[str, str] = {}
-    uploads = []
+    rows = []
     for number in range(segment_count):
         if hub_name in (homes := placement.select_homes(segment_id := get_segment_id(number))):
-            (partners[segment_id],) = set(homes) - {hub_name}
+            (partner,) = set(homes) - {hub_name}
             with io.FileIO(volume.prepare_path(segment_id), "w") as file:
-                uploads.append(Upload(segment_id, file.write(get_content(number))))
+                rows.append((bytes.fromhex(segment_id), file.write(get_content(number)), partner, generations[partner]))
+    rows.sort()
+    sql = (
+        "INSERT INTO replicas (id, size, partner, partner_generation, site, agent, state) "
+        f"VALUES (?, ?, ?, ?, 'unknown', 'unknown', {ReplicaState.HELD:d})"
+    )
 
     async def write_rows() -> None:
         async with open_database(data_path / "catalog.db") as database:
-            index = ReplicaIndex(database)
-            uploads.sort(key=lambda upload: upload.id)
-            for start in range(0, len(uploads), REPLICA_BATCH_SIZE):
-                await index.insert_held(batch := uploads[start : start + REPLICA_BATCH_SIZE])
-                settled = (
-                    replica._replace(partner=partners[replica.id], partner_generation=generations[partners[replica.id]])
-                    for replica in index.get_replicas(upload.id for upload in batch)
-                )
-                await index.record_attempts(settled, unsettled=[])
+            await database.execute("DELETE FROM replicas")  # The census has begun to list the files as missing.
+            await database.write(lambda transaction: transaction.execute_many(sql, rows))
 
     asyncio.run(write_rows())

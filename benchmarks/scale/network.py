@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ from pathlib import Path
 
 import apsw
 import msgspec
+import tomli_w
 import urllib3
 
 from benchmarks.scale.history import build_catalog
@@ -101,6 +103,11 @@ def create_network(scale: Scale, site_count: int = 1, inventory: Inventory | Non
             for log_path in Path(directory).glob("*/node.log"):
                 _, separator, traceback = log_path.read_text().partition("Traceback")
                 require(not separator, f"no traceback in {log_path}, but found {traceback[:3000]}")
+
+
+def configure_nodes(nodes: Iterable[LocalNode], **options: object) -> None:
+    for node in nodes:
+        node.config_path.write_text(tomli_w.dumps(tomllib.loads(node.config_path.read_text()) | options))
 
 
 def start_nodes(nodes: Sequence[LocalNode]) -> None:

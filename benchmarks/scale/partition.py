@@ -44,7 +44,7 @@ class Changes(NamedTuple):
     pruned_ids: list[str]
 
 
-def _make_changes(site: LocalNode, hub: LocalNode, new_numbers: list[int], old_numbers: list[int]) -> Changes:
+def make_changes(site: LocalNode, hub: LocalNode, new_numbers: list[int], old_numbers: list[int]) -> Changes:
     channel = create_site_channel(site, hub)
 
     def upload_segment(number: int) -> str:
@@ -60,7 +60,7 @@ def _make_changes(site: LocalNode, hub: LocalNode, new_numbers: list[int], old_n
     return Changes(added_ids, pruned_ids)
 
 
-def _wait_for_last_changes(all_changes: list[Changes], hub: LocalNode) -> None:
+def wait_for_last_changes(all_changes: list[Changes], hub: LocalNode) -> None:
     """A stream arrives in order, so its last record stands for all. `check_lookups` confirms that afterwards."""
     added, pruned = ({ids[-1] for ids in column} for column in zip(*all_changes, strict=True))
     channel = hub.create_channel()
@@ -79,19 +79,19 @@ def _run_split(
     sides = hubs[:side_count], hubs[side_count:]
     label, end_time = f"split {side_count}/{len(sides[1])}", time.monotonic() + outage_seconds
     wan.partition_hubs(side_count)
-    wait_until(lambda: all(_count_peers(hub) == len(side) - 1 for side in sides for hub in side), "a detected split")
+    wait_until(lambda: all(count_peers(hub) == len(side) - 1 for side in sides for hub in side), "a detected split")
     writers = [hub for side in sides if len(side) > 1 for hub in side]  # A lone hub accepts no change.
     shares = [
         [list(itertools.islice(numbers, -(-CHANGE_COUNT // len(writers)))) for _ in writers] for numbers in (new, old)
     ]
     with ThreadPoolExecutor(len(hubs)) as pool:
-        all_changes = list(pool.map(functools.partial(_make_changes, site), writers, *shares))
+        all_changes = list(pool.map(functools.partial(make_changes, site), writers, *shares))
         time.sleep(max(5.0, end_time - time.monotonic()) + random.random())
         initial_sync_count = _count_sync_requests(hubs[-1])
         initial_bytes = wan.get_delivered_bytes(len(hubs))
         with report_duration(f"{label}, heal to convergence"):
             wan.heal_partition()
-            list(pool.map(functools.partial(_wait_for_last_changes, all_changes), hubs))
+            list(pool.map(functools.partial(wait_for_last_changes, all_changes), hubs))
     traffic_bytes = wan.get_delivered_bytes(len(hubs)) - initial_bytes
     sync_count = _count_sync_requests(hubs[-1]) - initial_sync_count
     vector = msgspec.msgpack.encode(dict(query_running_hub(hubs[-1], "SELECT id, effective_head FROM streams")))
@@ -110,7 +110,7 @@ def _count_sync_requests(hub: LocalNode) -> float:
     return sum(map(float, re.findall(r'requests_total\{.*route="sync".*\} (.+)', response.data.decode())))
 
 
-def _count_peers(hub: LocalNode) -> int:
+def count_peers(hub: LocalNode) -> int:
     return sum(link.is_up for link in get_status(hub).links)
 
 
@@ -121,6 +121,6 @@ def run_scenario(scale: Scale, duration_seconds: float) -> None:
         hubs = network.list_nodes("hub")
         wan = Wan(hubs, round_trip_seconds=0.06)
         for side_count in (len(hubs) // 2, len(hubs) - 1):
-            wait_until(lambda: all(_count_peers(hub) == len(hubs) - 1 for hub in hubs), "a connected network")
+            wait_until(lambda: all(count_peers(hub) == len(hubs) - 1 for hub in hubs), "a connected network")
             _run_split(network, wan, side_count, duration_seconds, new_numbers, old_numbers)
         require({get_status(hub).segment_count for hub in hubs} == {scale.segment_count}, "as many adds as prunes")

@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import time
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -46,7 +47,7 @@ LARGE_SEGMENT_COUNT = 150
 LARGE_SEGMENT_BYTES = 40_000_000
 
 
-def _wait_until_replicated(hubs: list[LocalNode], segment_count: int) -> None:
+def wait_until_replicated(hubs: list[LocalNode], segment_count: int) -> None:
     def is_replicated() -> bool:
         statuses = list(map(get_status, hubs))
         is_idle = not any(status.repair_backlog_count or status.under_replicated_count for status in statuses)
@@ -55,9 +56,11 @@ def _wait_until_replicated(hubs: list[LocalNode], segment_count: int) -> None:
     wait_until(is_replicated, "two confirmed replicas of every segment", 0.5)
 
 
-def start_with_payloads(hubs: list[LocalNode], site: LocalNode, segment_count: int) -> None:
+def start_with_payloads(
+    hubs: list[LocalNode], site: LocalNode, segment_count: int, start_hubs: Callable[[list], None] = start_nodes
+) -> None:
     """The hubs run once before, because that creates the disk generations to which replicas refer."""
-    start_nodes(hubs)
+    start_hubs(hubs)
     request = Sync(VectorSummary({}), id_limit=0)
     generations = {hub.name: create_site_channel(site, hub).call(request).hub.disk.generation for hub in hubs}
     time.sleep(6 * TOPOLOGY_INTERVAL_SECONDS)
@@ -67,8 +70,8 @@ def start_with_payloads(hubs: list[LocalNode], site: LocalNode, segment_count: i
         write_replicas = functools.partial(history.write_home_replicas, segment_count, generations)
         list(pool.map(write_replicas, generations, [hub.directory / "data" for hub in hubs]))
     os.sync()
-    start_nodes(hubs)
-    _wait_until_replicated(hubs, segment_count)
+    start_hubs(hubs)
+    wait_until_replicated(hubs, segment_count)
 
 
 def _measure_new_agent(site: LocalNode, name: str, tasks: list[str] | None) -> None:
@@ -93,7 +96,7 @@ def _measure_verify(network: ScaleNetwork, segment_count: int) -> None:
         path.unlink()
     with report_duration(f"verify, and repair of {len(paths):,} lost files"):
         audits = json.loads(network.run_command("verify", "--json", should_succeed=False))["hubs"].values()
-        _wait_until_replicated(hubs, segment_count)
+        wait_until_replicated(hubs, segment_count)
     require(sum(audit["replicas"]["checked_count"] for audit in audits) >= 2 * segment_count, "a scrub of every file")
     require(all(path.read_bytes() == content for path, content in contents.items()), "every lost file restored")
 
@@ -127,7 +130,7 @@ def _measure_rebuild(hubs: list[LocalNode], segment_count: int, duration_seconds
             wait_until(lambda: get_status(hub).state == "ready", "a recovered catalog", 0.2)
         require(get_status(hub).segment_count == segment_count, "a complete catalog once the hub is ready")
         _wait_for_replicas(hub, len(lost_ids), duration_seconds)
-        _wait_until_replicated(hubs, segment_count)
+        wait_until_replicated(hubs, segment_count)
     report_figure("the rebuilt hub's CPU time", read_cpu_seconds(hub), "s")
     report_figure("hubs' peak resident memory", max(map(read_peak_megabytes, hubs)), "MB")
     paths = _list_files(hub)
@@ -151,7 +154,7 @@ def run_large_rebuild_scenario(scale: Scale, duration_seconds: float) -> None:
         for number in range(LARGE_SEGMENT_COUNT):
             payload[0] = number
             save_segment(create_site_channel(site, hubs[0]), encode_segment({"payload": payload}, "large"))
-        _wait_until_replicated(hubs, LARGE_SEGMENT_COUNT)
+        wait_until_replicated(hubs, LARGE_SEGMENT_COUNT)
         _measure_rebuild(hubs, LARGE_SEGMENT_COUNT, duration_seconds)
 
 

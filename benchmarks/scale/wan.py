@@ -54,12 +54,18 @@ class Wan:
         self._sent_bytes = [context.RawArray("q", len(self._sides)) for _ in self._sides]  # By source and target.
         self._delay_seconds = round_trip_seconds / 2
         self._descriptors = [_enter_new_namespace(0)]
-        for host_index, hub in enumerate(hubs, 1):
-            with ThreadPoolExecutor(1) as thread:
-                self._descriptors.append(thread.submit(_enter_new_namespace, host_index).result())
-                thread.submit(hub.start, environment={"NO_PROXY": "192.0.2.0/24"}).result()
+        self._threads = {hub.name: ThreadPoolExecutor(1) for hub in hubs}  # Each stays in its hub's namespace.
+        for host_index, thread in enumerate(self._threads.values(), 1):
+            self._descriptors.append(thread.submit(_enter_new_namespace, host_index).result())
         for host_index in range(len(self._descriptors)):
-            context.Process(target=self._forward_packets, args=(host_index, hubs), daemon=True).start()
+            context.Process(target=self._forward_packets, args=(host_index,), daemon=True).start()
+        self.start_hubs(hubs)
+
+    def start_hubs(self, hubs: Sequence[LocalNode]) -> None:
+        """Start those of `hubs` that are not running, and wait until all are ready."""
+        for hub in hubs:
+            if not hub.is_running:
+                self._threads[hub.name].submit(hub.start, environment={"NO_PROXY": "192.0.2.0/24"}).result()
         for hub in hubs:
             hub.wait_until_ready()
 
@@ -73,9 +79,7 @@ class Wan:
         """Return the size of all packets that a hub has exchanged with other hubs, headers included."""
         return sum(self._sent_bytes[host_index]) + sum(counts[host_index] for counts in self._sent_bytes)
 
-    def _forward_packets(self, source: int, hubs: Sequence[LocalNode]) -> None:
-        for hub in hubs:
-            hub.process.stdin.close()  # An inherited pipe would keep the hub running after the benchmark died.
+    def _forward_packets(self, source: int) -> None:
         descriptor, parent_id = self._descriptors[source], os.getppid()
         delayed: collections.deque[tuple[float, int, bytes]] = collections.deque()
         while os.getppid() == parent_id:
