@@ -3,10 +3,13 @@
 import asyncio
 import contextlib
 import heapq
+import math
 from collections.abc import AsyncGenerator, Iterator
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.hub.retention.usage_index import AgedSegment, SiteUsage, UsageIndex
+
+_UNSEARCHED: AgedSegment = (-math.inf, 0, 0)
 
 
 async def select_victims(index: UsageIndex, learned: BitMap64, excess_bytes: int, max_count: int) -> list[int]:
@@ -35,18 +38,20 @@ async def _iterate_candidates(
     index: UsageIndex, site: SiteUsage, learned: BitMap64
 ) -> AsyncGenerator[tuple[int, int], None]:
     """Yield the position and size of each segment of `site`: `learned` ones first, by largest task, then by age."""
-    heap: list[tuple[int, AgedSegment, str, Iterator[AgedSegment]]] = []
-    remaining_bytes: dict[str, int] = {}
+    remaining_bytes = {name: task.byte_count for name, task in site.tasks.items()}
     for is_learned in True, False:
-        for task in site.tasks.values():
-            byte_count = remaining_bytes.setdefault(task.task, task.byte_count)
-            segments = index.iterate_by_age(task.positions & learned if is_learned else task.positions - learned)
-            if oldest := next(segments, None):
-                heapq.heappush(heap, (-byte_count, oldest, task.task, segments))
-            await asyncio.sleep(0)
+        # A task's segments are searched only once it is the largest, because that visits every stream.
+        heap = [(-byte_count, _UNSEARCHED, name) for name, byte_count in remaining_bytes.items()]
+        heapq.heapify(heap)
+        iterators: dict[str, Iterator[AgedSegment]] = {}
         while heap:
-            _, (_, position, size), name, segments = heapq.heappop(heap)
-            yield position, size
-            remaining_bytes[name] -= size
-            if oldest := next(segments, None):
-                heapq.heappush(heap, (-remaining_bytes[name], oldest, name, segments))
+            _, (_, position, size), name = heapq.heappop(heap)
+            if name in iterators:
+                yield position, size
+                remaining_bytes[name] -= size
+            else:
+                positions = site.tasks[name].positions
+                iterators[name] = index.iterate_by_age(positions & learned if is_learned else positions - learned)
+                await asyncio.sleep(0)
+            if oldest := next(iterators[name], None):
+                heapq.heappush(heap, (-remaining_bytes[name], oldest, name))
