@@ -1,7 +1,6 @@
 """The two-hub upload (P1, R4)."""
 
 import contextlib
-import math
 from collections.abc import AsyncIterable, AsyncIterator
 
 import msgspec
@@ -12,6 +11,7 @@ from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.hub.replication.delegated_add import AddDelegation, DelegatedAddWriter
 from replayhub.hub.replication.rebalancing import MoveQueue
+from replayhub.hub.retention.overcommit import RefusedUploads
 from replayhub.names import REPAIR_AGENT
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
@@ -22,8 +22,6 @@ from replayhub.store.volume import Chunk
 from replayhub.transport.messages.base import Upload, UploadResult
 
 REFUSAL_LIFETIME_SECONDS = 60.0
-MIN_RETRY_INTERVAL_SECONDS = 2.0  # One attempt can reach a hub twice: from the site, and as a second copy.
-MAX_REFUSAL_COUNT = 1024
 
 
 class _TimedBody:
@@ -48,7 +46,7 @@ class UploadReceiver:
         self._author = author
         self._moves = moves
         self._refusal: tuple[Upload, float] | None = None
-        self._first_refusal_times: dict[str, float] = {}  # By segment ID, oldest first.
+        self._refused_uploads = RefusedUploads(node.links)
 
     def get_refused_upload(self) -> Upload | None:
         """Return the latest upload that this hub refused for its cap, if that was recent and it is still unsaved."""
@@ -57,20 +55,15 @@ class UploadReceiver:
         known = self._node.catalog.look_up([self._refusal[0].id])
         return None if known.adds or known.prunes else self._refusal[0]
 
-    def _is_overrun(self, upload: Upload) -> bool:
-        """Only a retry may exceed the cap, because its sender has found no two hubs with space."""
-        first_refusal_time = self._first_refusal_times.get(upload.id, math.inf)
-        is_retry = get_time() - first_refusal_time >= MIN_RETRY_INTERVAL_SECONDS
-        return is_retry and self._replicas.can_store_only_above_cap(upload)
+    async def _is_overrun(self, upload: Upload) -> bool:
+        return await self._refused_uploads.lacks_alternative(upload) and self._replicas.can_store_only_above_cap(upload)
 
     def _record_refusal(self, upload: Upload) -> None:
         """Record `upload` if it exceeds the space under the cap, but not the whole cap."""
         spare_bytes = self._replicas.get_bytes_under_cap()
         if spare_bytes is not None and 0 < upload.size - spare_bytes <= self._replicas.index.get_stored_bytes():
             self._refusal = upload, get_time()
-            self._first_refusal_times.setdefault(upload.id, get_time())
-            if len(self._first_refusal_times) > MAX_REFUSAL_COUNT:
-                del self._first_refusal_times[next(iter(self._first_refusal_times))]
+            self._refused_uploads.record_refusal(upload.id)
 
     async def save_segment(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         """Store a site's upload here and, while it arrives, on a second hub. Then list it."""
@@ -80,7 +73,7 @@ class UploadReceiver:
         if upload.save_time is not None:
             # R5: a holder would list an interrupted import with the present time. It lists no replica without a site.
             upload = Upload(upload.id, upload.size)
-        is_overrun, body = self._is_overrun(upload), _TimedBody(chunks)
+        is_overrun, body = await self._is_overrun(upload), _TimedBody(chunks)
         async with AddDelegation(self._node.catalog, upload).cancel_on_exit() as delegation:
             async with self._create_incoming(upload, is_overrun=is_overrun) as incoming:
                 if not self._list_peers(upload):
@@ -128,7 +121,7 @@ class UploadReceiver:
 
     async def store_second_copy(self, upload: Upload, chunks: AsyncIterable[Chunk]) -> UploadResult:
         body = _TimedBody(chunks)
-        async with self._create_incoming(upload, is_overrun=self._is_overrun(upload)) as incoming:
+        async with self._create_incoming(upload, is_overrun=await self._is_overrun(upload)) as incoming:
             await self._replicas.store_replica(incoming, upload, body)
         self.delegated_adds.record_copy(upload, incoming.get_header())
         # R4: the first hub counts this answer as a copy. The hash is verified, and the file, name and row are synced.
