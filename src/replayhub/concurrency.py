@@ -14,6 +14,9 @@ R = TypeVar("R")
 logger = logging.getLogger(__name__)
 
 RETRY_SECONDS = 0.5
+BUSY_BACKGROUND_FRACTION = 0.2
+MAX_PACED_SECONDS = 0.25
+MIN_PACED_ROW_COUNT = 128
 
 
 class BlockingRunner(Protocol):
@@ -172,20 +175,36 @@ class RateLimiter:
 
 
 class BackgroundPacer:
-    """Limits the background tasks that share it to half of the event loop's time, together.
+    """Limits the background tasks that share it to a fraction of the time, together.
 
     Yielding alone is not enough. A loop that never sleeps keeps the GIL from the threads that write and commit.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, idle_fraction: float = 0.5) -> None:
+        self.has_foreground_work: Callable[[], bool] = lambda: False
+        self._idle_fraction = idle_fraction
+        self._measured_time = 0.0
         self._resume_time = 0.0
 
     @contextlib.contextmanager
     def measure_work(self) -> Iterator[None]:
-        """The context must not contain an await."""
+        """Overlapping contexts count once. One that lasts over MAX_PACED_SECONDS was waiting for a peer or a disk."""
         start_time = get_time()
         yield
-        self._resume_time = max(self._resume_time, start_time) + 2 * (get_time() - start_time)
+        now = get_time()
+        start_time, self._measured_time = max(start_time, self._measured_time, now - MAX_PACED_SECONDS), now
+        fraction = BUSY_BACKGROUND_FRACTION if self.has_foreground_work() else self._idle_fraction
+        self._resume_time = max(self._resume_time, start_time) + (now - start_time) / fraction
+
+    @contextlib.asynccontextmanager
+    async def pace_batch(self, row_count: int) -> AsyncIterator[None]:
+        """Measure the context, and pause after it. A short batch shows that there is no backlog, and is exempt."""
+        if row_count < MIN_PACED_ROW_COUNT:
+            yield
+            return
+        with self.measure_work():
+            yield
+        await self.pause()
 
     async def pause(self, min_seconds: float = 0.0) -> None:
         await asyncio.sleep(max(min_seconds, self._resume_time - get_time()))

@@ -84,6 +84,21 @@ def test_hub_above_its_new_cap_moves_only_the_excess_to_other_hubs(hub_options):
     run_script(run_scenario)
 
 
+def test_retry_does_not_exceed_a_cap_while_other_hubs_have_space(hub_options):
+    async def run_scenario(world):
+        await world.save_segments(30)
+        small_hub, upload = world.hubs[0], create_sized_upload(world, 0, 9000)
+        assert small_hub.node.replicas.get_bytes_under_cap() < upload.size
+        for _ in range(3):
+            with pytest.raises(StorageFullError):
+                await world.create_channel(small_hub, "site-0").put_segment(upload, world.read_chunks(upload))
+            await asyncio.sleep(3)
+        await upload_until_saved(world, upload, small_hub)  # The sender evidently reaches no other hub.
+
+    set_caps(hub_options, 10_000, 50_000, 50_000, 50_000)
+    run_script(run_scenario, hub_count=4)
+
+
 def test_repair_does_not_take_a_hub_above_its_cap(hub_options):
     async def run_scenario(world):
         await world.save_segments(60)
@@ -226,6 +241,19 @@ def test_repeated_upload_needs_no_space_under_the_cap():
         assert (await upload_until_saved(world, upload)).status == "saved"
 
     run_script(run_scenario, hub_count=2, storage_cap=100_000)
+
+
+def test_repeated_upload_does_not_make_a_full_hub_decline_second_copies(hub_options):
+    """Otherwise retries that alternate between two full hubs would each find no peer."""
+
+    async def run_scenario(world):
+        hub, upload = world.hubs[0], create_sized_upload(world, 0, 9700)
+        for _ in range(2):
+            await hub.process.start_task(hub.node.uploads.store_second_copy(upload, world.read_chunks(upload)))
+        assert hub.node.replicas.is_accepting
+
+    set_caps(hub_options, 10_000, None, None)
+    run_script(run_scenario)
 
 
 def test_interrupted_uploads_that_fill_the_transit_space_are_completed():

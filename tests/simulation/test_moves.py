@@ -7,6 +7,7 @@ import pytest
 from replayhub.concurrency import get_time
 from replayhub.hub.replication import rebalancing, repair
 from replayhub.node.placement import Placement
+from replayhub.transfer.events import Priority
 from tests.harness.scripted_world import run_script
 
 MAX_DELAY_SECONDS = 30
@@ -78,3 +79,24 @@ def test_holder_near_its_cap_does_not_let_a_move_wait(run_with_pending_move):
         assert home in world.list_holders(upload.id)
 
     run_with_pending_move(check_move, storage_cap=25_000)
+
+
+@pytest.mark.parametrize(("loses_holder", "expected_priority"), [(False, Priority.MOVE), (True, Priority.RESTORATION)])
+def test_only_a_missing_copy_is_requested_ahead_of_pulls(run_with_pending_move, loses_holder, expected_priority):
+    async def check_move(world, upload, home, stalled_upload):
+        priorities, run_download = [], home.node.downloader.run_download
+
+        async def record_priority(download, size):
+            priorities.append(download.priority)
+            await run_download(download, size)
+
+        home.node.cache.discard([upload.id])
+        home.node.downloader.run_download = record_priority
+        if loses_holder:
+            world.list_holders(upload.id)[0].crash()
+        else:
+            stalled_upload.cancel()
+        await measure_seconds_until_held(world, upload, home)
+        assert priorities == [expected_priority]
+
+    run_with_pending_move(check_move, repair_delay_seconds=1)

@@ -20,10 +20,10 @@ def slow_down_transfers(monkeypatch):
     """Return a function after which replicas travel singly and slowly. It returns the list of started transfers."""
     started_ids, acquire_replica = [], ReplicaStore.acquire_replica
 
-    async def acquire_slowly(store, replica):
+    async def acquire_slowly(store, replica, priority):
         started_ids.append(replica.id)
         await asyncio.sleep(TRANSFER_SECONDS)
-        await acquire_replica(store, replica)
+        await acquire_replica(store, replica, priority)
 
     def apply_patches():
         monkeypatch.setattr(ReplicaStore, "acquire_replica", acquire_slowly)

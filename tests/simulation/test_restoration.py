@@ -13,12 +13,12 @@ from tests.harness.scripted_world import run_script
 def test_restoration_completes_with_fewer_transfers_during_an_upload(monkeypatch, has_upload, expected_concurrency):
     active_stores, concurrencies, acquire_replica = [], [], ReplicaStore.acquire_replica
 
-    async def acquire_slowly(store, replica):
+    async def acquire_slowly(store, replica, priority):
         active_stores.append(store)
         concurrencies.append(active_stores.count(store))
         try:
             await asyncio.sleep(1)
-            await acquire_replica(store, replica)
+            await acquire_replica(store, replica, priority)
         finally:
             active_stores.remove(store)
 

@@ -72,9 +72,11 @@ class SegmentFetcher:
         if download := self._downloads.get(segment_id):
             await asyncio.wait([download[1]])
 
-    async def download_segment(self, segment_id: str, size: int, destination: DownloadDestination) -> None:
+    async def download_segment(
+        self, segment_id: str, size: int, destination: DownloadDestination, priority: Priority
+    ) -> None:
         """Download a segment to `destination`. The transfer is not shared, and needs no space in the cache."""
-        await self._downloader.run_download(SegmentDownload(segment_id, destination, Priority.RESTORATION), size)
+        await self._downloader.run_download(SegmentDownload(segment_id, destination, priority), size)
 
     def start_download(
         self, segment_id: str, priority: Priority, should_suspend: Callable[[], bool]

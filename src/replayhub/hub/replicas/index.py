@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 from replayhub.catalog.database import ID_IN_LIST, Database, Transaction, encode_list
-from replayhub.concurrency import Signal, get_time
+from replayhub.concurrency import BackgroundPacer, Signal, get_time
 from replayhub.node.placement import COPY_COUNT
 from replayhub.transport.messages.base import Upload
 
@@ -85,6 +85,7 @@ class ReplicaGroup(NamedTuple):
 class ReplicaIndex:
     def __init__(self, database: Database) -> None:
         database.create_tables(_SCHEMA + _TRIGGERS)
+        self.pacer = BackgroundPacer(idle_fraction=1.0)  # For the tasks that work through many rows.
         self._database = database
         self._scheduled = {state: Signal() for state in ReplicaState}
         # Due times use a clock that resumes after the latest one, so a restart retries everything and no change of

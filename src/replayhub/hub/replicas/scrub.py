@@ -86,7 +86,8 @@ class Scrubber:
         after_id, checked_count, rate_limiter = "", 0, RateLimiter(SIZE_CHECKS_PER_SECOND)
         while page := self._replicas.index.list_page(after_id, PAGE_REPLICA_COUNT):
             await rate_limiter.consume(len(page))
-            await self._replicas.verify_unopenable(page)
+            async with self._replicas.index.pacer.pace_batch(len(page)):
+                await self._replicas.verify_unopenable(page)
             after_id, checked_count = page[-1].id, checked_count + len(page)
         self.has_checked_sizes = True
         await asyncio.sleep(SIZE_CHECK_INTERVAL_SECONDS + SIZE_CHECK_INTERVAL_SECONDS_PER_REPLICA * checked_count)

@@ -21,6 +21,7 @@ from replayhub.store import small_segments
 from replayhub.store.chunks import UPLOAD_CHUNK_BYTES, ChunkReader, create_chunk_reader
 from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk, DiskError
+from replayhub.transfer.events import Priority
 from replayhub.transport.messages.base import Upload
 
 logger = logging.getLogger(__name__)
@@ -104,7 +105,8 @@ class ReplicaStore:
 
     def _check_space(self, size: int, replaced_bytes: int = 0, *, is_overrun: bool = False) -> None:
         self._check_active()
-        self._last_requested_bytes, self._last_request_time = size, get_time()
+        # A repeated upload needs no further space, so it must not make this hub decline its own second copy.
+        self._last_requested_bytes, self._last_request_time = max(1, size - replaced_bytes), get_time()
         if not (self._may_exceed_cap(size) if is_overrun else size <= self.get_spare_bytes(replaced_bytes)):
             # R10: a full hub refuses. It never prunes to admit a transfer.
             raise StorageFullError(f"Hub {self._node.name} has no space for {size} bytes on its disk or under its cap.")
@@ -201,15 +203,15 @@ class ReplicaStore:
         """Return the verified contents of those of `segment_ids` that have a small, intact file."""
         return await self._files.run_blocking(lambda: small_segments.read_intact(self._volume, segment_ids))
 
-    async def try_acquisition(self, replica: Upload) -> bool:
+    async def try_acquisition(self, replica: Upload, priority: Priority = Priority.RESTORATION) -> bool:
         try:
-            await self.acquire_replica(replica)
+            await self.acquire_replica(replica, priority)
         except ReplayHubError as error:
             logger.info("Cannot obtain a replica of %s yet: %s", replica.id, error)
             return False
         return True
 
-    async def acquire_replica(self, replica: Upload) -> None:
+    async def acquire_replica(self, replica: Upload, priority: Priority) -> None:
         """Obtain and store a replica, from its file if that is readable again, the cache or a peer."""
         if await self._revalidate_file(replica):
             return
@@ -224,10 +226,10 @@ class ReplicaStore:
         await self._node.fetcher.wait_for_download(replica.id)
         if self._should_prefer_download(replica):
             with contextlib.suppress(ReplayHubError):
-                await self._node.fetcher.download_segment(replica.id, replica.size, destination)
+                await self._node.fetcher.download_segment(replica.id, replica.size, destination, priority)
                 return
         if not await self._copy_cached_file(replica.id, destination):
-            await self._node.fetcher.download_segment(replica.id, replica.size, destination)
+            await self._node.fetcher.download_segment(replica.id, replica.size, destination, priority)
 
     def _should_prefer_download(self, replica: Upload) -> bool:
         """A cached file cannot be evicted while it is copied, so the cap must hold both files unless it is the last."""

@@ -38,5 +38,9 @@ A node whose cache is full or unwritable streams the segments that clients read 
 A hub restores missing copies at once, those of the segments with the fewest replicas first: eight at a time, or two
 while it receives uploads. The move of a segment that has two copies waits until its home has had no upload for 0.25 s,
 or proceeds at 20 MB/s (`hub/replication/rebalancing.py`). Moves of small segments, and those from a hub that is full or
-near its cap, do not wait.
+near its cap, do not wait. A move that waited also has the lowest priority on both hubs' links.
+
+Sweeps, checks, the census, evictions and the restoration of small segments work in batches of rows. Until 5 s after an
+upload, those together take a fifth of the time (`BackgroundPacer`). A sweep alternates with the checks of the rows that
+it has queued, so repair starts with its first pages.
 """

@@ -44,8 +44,9 @@ class Evictor:
         self._queues[voucher_names] = dict.fromkeys(queued_ids[SURVEY_BATCH_SIZE:])  # Last, for round-robin order.
         batch = self._active_batches[voucher_names] = set(queued_ids[:SURVEY_BATCH_SIZE])
         try:
-            replicas = self._replicas.index.get_replicas(sorted(batch))
-            await self.evict_surplus(voucher_names, [item for item in replicas if item.state == ReplicaState.HELD])
+            async with self._replicas.index.pacer.pace_batch(len(batch)):
+                replicas = self._replicas.index.get_replicas(sorted(batch))
+                await self.evict_surplus(voucher_names, [item for item in replicas if item.state == ReplicaState.HELD])
         finally:
             del self._active_batches[voucher_names]
 

@@ -5,6 +5,7 @@ all of them after its start, after a change of the members or their disks, and p
 A segment with fewer than two replicas has a home without one, so some hub finds it, whatever the cause.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 
 from replayhub.catalog.bitmap import BitMap64
@@ -66,11 +67,14 @@ class Census:
         )
         while positions := self._select_page():
             damaged = positions & self._catalog.damaged_positions
-            inconclusive = damaged | await self._check_page(list(positions - damaged))
+            async with self._index.pacer.pace_batch(len(positions)):
+                inconclusive = damaged | await self._check_page(list(positions - damaged))
             self._inconclusive = (self._inconclusive - positions) | inconclusive
             self._unchecked -= positions
             self._recent |= inconclusive
             await self._catalog.scan_pacer.pause(PAGE_PAUSE_SECONDS)
+            if self._topology.is_sweeping:  # The holders are requesting most of what this pass would find.
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
         self._completed_conditions = self._started_conditions
         await links.changed.wait_until(
             lambda: self._get_conditions() != self._started_conditions, POLL_INTERVAL_SECONDS

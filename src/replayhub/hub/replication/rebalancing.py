@@ -10,12 +10,14 @@ from replayhub.catalog.settings import Settings
 from replayhub.concurrency import Signal, get_time
 from replayhub.hub.replicas.store import ReplicaStore
 from replayhub.node.placement import Placement
+from replayhub.transfer.events import Priority
 from replayhub.transport.messages.base import Upload
 
 MOVE_CONCURRENCY = 4
 MAX_QUEUED_MOVE_COUNT = 10_000
 MIN_MOVE_BYTES_PER_SECOND = 20e6  # What each hub obtains even if its uploads never pause.
 IDLE_SECONDS = 0.25  # Longer than the gap between two uploads of a site that has a backlog.
+UPLOAD_EXPECTATION_SECONDS = 5.0
 
 
 class MoveQueue:
@@ -59,7 +61,7 @@ class MoveQueue:
             return
         self._active_ids.add(segment.id)
         try:
-            await self._replicas.try_acquisition(segment)
+            await self._replicas.try_acquisition(segment, Priority.MOVE)
         finally:
             self._active_ids.remove(segment.id)
 
@@ -73,5 +75,9 @@ class MoveQueue:
                 while self.has_recent_upload() and self._is_needed(segment):
                     await asyncio.sleep(IDLE_SECONDS)
 
-    def has_recent_upload(self) -> bool:
-        return self._upload_count > 0 or get_time() - self._last_upload_time < IDLE_SECONDS
+    def has_recent_upload(self, max_age_seconds: float = IDLE_SECONDS) -> bool:
+        return self._upload_count > 0 or get_time() - self._last_upload_time < max_age_seconds
+
+    def expects_upload(self) -> bool:
+        """A batch of background work cannot be preempted, so it must slow down before the next upload arrives."""
+        return self.has_recent_upload(UPLOAD_EXPECTATION_SECONDS)

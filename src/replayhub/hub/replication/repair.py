@@ -48,19 +48,25 @@ class Repairer:
         await self._topology.apply_changes()
         due: list[Replica] = []
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(TOPOLOGY_INTERVAL_SECONDS):
+            async with asyncio.timeout(0 if self._topology.is_sweeping else TOPOLOGY_INTERVAL_SECONDS):
                 due = await self._index.wait_for_due(ReplicaState.HELD, SURVEY_BATCH_SIZE)
+        async with self._index.pacer.pace_batch(len(due)):
+            replicas = await self._check_batch(due)
+        has_backlog = len(due) == SURVEY_BATCH_SIZE or self._topology.is_sweeping
+        if replicas and not has_backlog and self._has_space_for_batch(replicas):
+            await asyncio.sleep(CHECK_INTERVAL_SECONDS * self._node.links.get_pacing_factor())
+
+    async def _check_batch(self, due: list[Replica]) -> list[Replica]:
+        """Return those of `due` that are live and have a file."""
         replicas = []
         for replica in await self._replicas.exclude_pruned(due):
             if self._replicas.has_file(replica):
                 replicas.append(replica)
             else:
                 await self._replicas.verify_replica(replica.id)
-        if replicas:
-            if doubtful := await self._check_at_homes(replicas):
-                await self._execute_plans(doubtful, await self._surveyor.survey_hubs([item.id for item in doubtful]))
-            if len(due) < SURVEY_BATCH_SIZE and self._has_space_for_batch(replicas):
-                await asyncio.sleep(CHECK_INTERVAL_SECONDS * self._node.links.get_pacing_factor())
+        if replicas and (doubtful := await self._check_at_homes(replicas)):
+            await self._execute_plans(doubtful, await self._surveyor.survey_hubs([item.id for item in doubtful]))
+        return replicas
 
     async def _check_at_homes(self, replicas: list[Replica]) -> list[Replica]:
         """Take the step of those `replicas` that concern only their homes. Return those that need a full survey."""

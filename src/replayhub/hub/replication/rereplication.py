@@ -63,8 +63,11 @@ class Rereplicator:
 
     async def _acquire_batch(self, due: list[Replica]) -> None:
         view = self._topology.get_view()
-        due = await self._select_needed(await self._replicas.exclude_pruned(due), Placement(view.weights))
-        acquired_ids = await self._acquire_small_replicas(due)
+        # The pace of a backlog of large transfers is that of the link.
+        quick_count = sum(item.size <= MAX_SMALL_SEGMENT_BYTES or item.partner in (UNAVAILABLE, LOST) for item in due)
+        async with self._index.pacer.pace_batch(quick_count):
+            due = await self._select_needed(await self._replicas.exclude_pruned(due), Placement(view.weights))
+            acquired_ids = await self._acquire_small_replicas(due)
         replicas = [replica for replica in due if replica.id not in acquired_ids][:ACQUISITION_BATCH_SIZE]
         failed: list[Replica] = []
 
