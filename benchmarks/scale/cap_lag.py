@@ -21,6 +21,7 @@ from benchmarks.scale.network import (
     start_nodes,
     wait_until,
 )
+from benchmarks.scale.paused_checks import pause_replica_checks
 from benchmarks.scale.upload_probe import time_small_saves
 from replayhub.deployment.local_network import LocalNode
 from replayhub.hub.retention.capacity import EFFICIENT_PRUNE_SIZE, TOLERANCE_FRACTION, compute_limit
@@ -72,6 +73,7 @@ def run_scenario(scale: Scale, _duration_seconds: float) -> None:
             report_figure(f"{hub.name}: peak memory", read_peak_megabytes(hub), "MB")
 
 
+@pause_replica_checks()
 def run_start_scenario(scale: Scale, duration_seconds: float) -> None:
     """Time saves in consecutive phases, from the start of hubs that must build their usage index."""
     with create_network(scale) as network:

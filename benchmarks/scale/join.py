@@ -7,6 +7,7 @@ import shutil
 import time
 from pathlib import Path
 
+from benchmarks.first_pull import measure_requests
 from benchmarks.scale import history
 from benchmarks.scale.network import (
     Scale,
@@ -16,11 +17,13 @@ from benchmarks.scale.network import (
     get_status,
     read_cpu_seconds,
     read_peak_megabytes,
+    report_duration,
     report_figure,
     require,
     start_nodes,
     wait_until,
 )
+from benchmarks.scale.paused_checks import pause_replica_checks
 from replayhub.deployment.local_network import LocalNode
 
 SAMPLE_COUNT = 10_000
@@ -46,12 +49,18 @@ def _measure_copy(node: LocalNode, segment_count: int, *options: str) -> None:
     report_figure("its peak resident memory", read_peak_megabytes(node), "MB")
 
 
+@pause_replica_checks()
 def run_scenario(scale: Scale, _duration_seconds: float) -> None:
     with create_network(scale) as network:
         hubs, (site,) = network.list_nodes("hub"), network.list_nodes("site")
         report_figure("a hub's catalog", get_database_path(hubs[0]).stat().st_size / 1e9, "GB")
         start_nodes(hubs)
         _measure_copy(site, scale.segment_count)
+        measure_requests(site.directory / "agent.toml", "joined", scale.segment_count)
+        site.stop()
+        with report_duration("the site's restart"):
+            start_nodes([site])
+        measure_requests(site.directory / "agent.toml", "restarted", scale.segment_count)
         for node in (site, hubs[0]):
             node.stop()
             shutil.rmtree(get_database_path(node).parent)

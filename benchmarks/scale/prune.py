@@ -21,6 +21,7 @@ from benchmarks.scale.network import (
     start_nodes,
     wait_until,
 )
+from benchmarks.scale.paused_checks import pause_replica_checks
 from benchmarks.scale.upload_probe import probe_idle_uploads, probe_uploads, report_slowdown, time_small_saves
 from benchmarks.scale.wan import Wan, create_wan_inventory
 from replayhub.catalog.records import MAX_IDS_PER_PRUNE
@@ -63,6 +64,7 @@ def run_latency_scenario(scale: Scale, duration_seconds: float) -> None:
             check_lookups(hub, *(map(history.get_segment_id, numbers) for numbers in samples))
 
 
+@pause_replica_checks()
 def run_wan_scenario(scale: Scale, duration_seconds: float) -> None:
     """List a few segments, and prune many, with 120 ms between the hubs."""
     pruned_count = min(WAN_PRUNED_COUNT, scale.segment_count // 2)
