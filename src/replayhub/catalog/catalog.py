@@ -6,6 +6,7 @@ not stored.
 
 import functools
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import cast
 
 import msgspec
 from msgspec.structs import astuple
@@ -30,6 +31,8 @@ class Catalog(CatalogView):
         # Listeners maintain derived state in the transaction in which records take effect. They must be idempotent.
         self.add_listeners: list[Callable[[Transaction, list[Add]], None]] = []
         self.prune_listeners: list[Callable[[Transaction, list[str]], None]] = []
+        # Called on commit with the adds of a bulk load that are the only records of their IDs, by position.
+        self.bulk_listeners: list[Callable[[dict[int, Add]], None]] = []
         # Called on commit with the positions in effect that were collected or restored.
         self.rewrite_listeners: list[Callable[[list[int]], None]] = []
 
@@ -78,7 +81,7 @@ class Catalog(CatalogView):
         def write_records(transaction: Transaction) -> None:
             for key, value in (values or {}).items():
                 transaction.set_value(key, value)
-            for run in runs:
+            for run, adds in zip(runs, adds_by_run, strict=True):
                 stored_head, effective_head = self._open_stream(transaction, run.stream)
                 known_count = effective_head + 1 - run.first_sequence
                 if known_count < 0:
@@ -87,11 +90,10 @@ class Catalog(CatalogView):
                     head = effective_head + len(bodies)
                     positions = self.get_positions(run.stream, effective_head + 1, head)
                     new_bodies = dict(zip(positions, bodies, strict=True))
-                    self._apply_records(transaction, get_kind(run.stream), new_bodies, is_bulk=is_bulk)
+                    self._apply_records(transaction, get_kind(run.stream), new_bodies, adds, is_bulk=is_bulk)
                     self._write_heads(transaction, run.stream, max(stored_head, head), head)
 
-        for run in runs:
-            validate_run(run)
+        adds_by_run = list(map(validate_run, runs))
         is_bulk = sum(count_ids(run.stream, run.bodies) for run in runs) >= MIN_BULK_ID_COUNT
         if any(run.last_sequence > self.vector.heads.get(run.stream, 0) for run in runs):
             with self.merge_monitor.observe_merge(runs):
@@ -152,15 +154,27 @@ class Catalog(CatalogView):
         transaction.on_commit(lambda: self._publish_heads(stream, stored_head, effective_head))
 
     def _apply_records(
-        self, transaction: Transaction, kind: int, bodies: rows.Bodies, *, is_bulk: bool = False
+        self,
+        transaction: Transaction,
+        kind: int,
+        bodies: rows.Bodies,
+        decoded: Sequence[Add] = (),
+        *,
+        is_bulk: bool = False,
     ) -> None:
-        records = {position: body for position, body in bodies.items() if body}
-        # R9: the sender transmitted the prunes that explain these gaps first, or knew that this node holds them.
-        rows.write_gaps(transaction, bodies.keys() - records.keys())
+        """`decoded` is empty, or ends with the adds of `bodies`."""
+        records = cast(dict[int, bytes], bodies)
+        if not all(bodies.values()):
+            records = {position: body for position, body in bodies.items() if body}
+            # R9: the sender transmitted the prunes that explain these gaps first, or knew that this node holds them.
+            rows.write_gaps(transaction, bodies.keys() - records.keys())
         rows.write_bodies(transaction, records)
         if kind == Kind.ADD:
-            adds = dict(zip(records, map(decode_add, records.values()), strict=True))
-            self._apply_adds(transaction, adds, is_bulk=is_bulk)
+            adds = decoded[len(decoded) - len(records) :] if decoded else map(decode_add, records.values())
+            apply_adds = self._apply_bulk_adds if is_bulk else self._apply_adds
+            first_adds = apply_adds(transaction, dict(zip(records, adds, strict=True)))
+            for listener in self.add_listeners:
+                listener(transaction, first_adds)
         elif kind == Kind.PRUNE:
             ids_by_position = {position: decode_prune(body).ids for position, body in records.items()}
             self._apply_prunes(transaction, ids_by_position, is_bulk=is_bulk)
@@ -168,7 +182,21 @@ class Catalog(CatalogView):
             for body in records.values():
                 transaction.on_commit(functools.partial(self.settings.apply_encoded, body))
 
-    def _apply_adds(self, transaction: Transaction, adds: dict[int, Add], *, is_bulk: bool) -> None:
+    def _apply_bulk_adds(self, transaction: Transaction, adds: dict[int, Add]) -> list[Add]:
+        """Like `_apply_adds`, but look up only the IDs whose prefix is indexed already, or occurs twice in `adds`.
+
+        R8: every pruned ID has an entry, so its add is among those, and is collected.
+        """
+        digests = b"".join([add.digest for add in adds.values()])
+        shared_positions = self.id_index.buffer_unique_entries(transaction, digests, adds)
+        shared_adds = {position: adds.pop(position) for position in shared_positions}
+        self._adjust_totals(transaction, [Totals.from_segments(adds.values())], [])
+        for listener in self.bulk_listeners:
+            transaction.on_commit(functools.partial(listener, adds))
+        return [*adds.values(), *self._apply_adds(transaction, shared_adds)]
+
+    def _apply_adds(self, transaction: Transaction, adds: dict[int, Add]) -> list[Add]:
+        """Index and count `adds`, and return those of new segments."""
         ids = [add.digest.hex() for add in adds.values()]
         known = self.look_up(ids, transaction, skip_damaged_adds=True)
         if known == Lookup() and len(set(ids)) == len(ids):
@@ -177,9 +205,8 @@ class Catalog(CatalogView):
         else:
             first_adds, indexed_positions = self._reconcile_adds(transaction, adds, known)
             ids = [adds[position].id for position in indexed_positions]
-        self.id_index.insert_entries(transaction, ids, indexed_positions, is_buffered=is_bulk)
-        for listener in self.add_listeners:
-            listener(transaction, first_adds)
+        self.id_index.insert_entries(transaction, ids, indexed_positions, is_buffered=False)
+        return first_adds
 
     def _reconcile_adds(
         self, transaction: Transaction, adds: dict[int, Add], known: Lookup

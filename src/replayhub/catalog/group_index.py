@@ -1,6 +1,7 @@
 """The positions of each task and site, and their times. Listings use it, and all of a site's agents and readers."""
 
 import asyncio
+import bisect
 import heapq
 import itertools
 import math
@@ -46,14 +47,19 @@ class GroupIndex:
         self._indexed = BitMap64()
         self._stale = BitMap64()  # Indexed positions that were collected or restored afterwards.
         self._rewritten = BitMap64()  # The same, for blocks that are not loaded yet.
+        # Adds that are in no bitmap yet, by task and site. Updating a bitmap costs as much as appending 30 positions.
+        self._staged: dict[str, dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
+        self._staged_positions = BitMap64()
         self._blocks = GroupBlocks(catalog.database)
         self._unloaded_numbers = self._blocks.list_numbers()
         self._unstored_numbers: set[int] = set()
         catalog.rewrite_listeners.append(self._mark_stale)
+        catalog.bulk_listeners.append(self._stage_adds)
 
     @property
     def is_behind(self) -> bool:
-        return len(self._catalog.add_positions) - len(self._indexed) >= PAGE_POSITION_COUNT
+        known_count = len(self._indexed) + len(self._staged_positions)
+        return len(self._catalog.add_positions) - known_count >= PAGE_POSITION_COUNT
 
     async def list_segments(self) -> dict[Group, BitMap64]:
         """Return one add of each live segment."""
@@ -143,18 +149,39 @@ class GroupIndex:
         times = [*times, *self._time_ranges.get(zone_number, ())]
         self._time_ranges[zone_number] = TimeRange(min(times), max(times))
 
-    def _index_times(self, adds: dict[int, Add]) -> None:
-        for zone_number, positions in itertools.groupby(adds, lambda position: position >> ZONE_BITS):
-            zone_adds = [adds[position] for position in positions]
+    def _stage_adds(self, adds: dict[int, Add]) -> None:
+        staged = self._staged
+        for position, add in adds.items():
+            staged[add.task][add.site].append(position)
+        self._staged_positions.update(adds)
+        positions = sorted(adds)
+        while positions:
+            zone_number = positions[0] >> ZONE_BITS
+            count = bisect.bisect_left(positions, get_zone_span(zone_number).stop)
+            zone_adds = list(map(adds.__getitem__, positions[:count]))
+            self._unstored_numbers.add(positions[0] >> BLOCK_BITS)
+            del positions[:count]
             earliest_times = [add.earliest_time for add in zone_adds if add.earliest_time is not None]
             self._extend_time_range(zone_number, [add.time for add in zone_adds] + earliest_times)
 
+    def _index_staged(self) -> None:
+        if self._staged:
+            for task, sites in self._staged.items():
+                for site, positions in sites.items():
+                    self._positions[Group(task, site)].update(positions)
+            self._indexed |= self._staged_positions
+            self._indexed.run_optimize()
+            self._staged.clear()
+            self._staged_positions.clear()
+
     def _mark_stale(self, positions: list[int]) -> None:
+        self._index_staged()
         self._stale |= self._indexed & BitMap64(positions)
         if self._unloaded_numbers:
             self._rewritten.update(positions)
 
     def _drop_stale(self) -> None:
+        self._index_staged()
         if self._stale:
             for group in list(self._positions):
                 self._positions[group] -= self._stale
@@ -174,10 +201,8 @@ class GroupIndex:
             span = range(page[0], page[-1] + 1)
             adds = self._catalog.read_sorted_adds(page)
             self._duplicates.update(adds.keys() - self._catalog.select_listed_adds(adds, span).keys())
-            for position, add in adds.items():
-                self._positions[Group(add.task, add.site)].add(position)
-            self._index_times(adds)
-            self._unstored_numbers.update(position >> BLOCK_BITS for position in adds)
+            self._stage_adds(adds)
+            self._index_staged()
             self._indexed.update(page)
             self._indexed.run_optimize()
         return len(unindexed) > len(page)

@@ -9,7 +9,7 @@ R8: a search covers the table and the buffer, so a pruned ID is refused at every
 
 import asyncio
 import functools
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import TYPE_CHECKING
 
 from replayhub.catalog.database import Database, Reader, Transaction, encode_list
@@ -17,7 +17,7 @@ from replayhub.catalog.rows import PREFIXES, get_prefixes
 from replayhub.concurrency import Signal, get_time
 
 if TYPE_CHECKING:  # The methods import it on demand, because NumPy adds 0.1 s to a node's start.
-    from replayhub.catalog.sorted_runs import SortedRun
+    from replayhub.catalog.sorted_runs import PrefixFilter, SortedRun
 
 FLUSH_SLICE_SIZE = 8192
 DELETED_ROWS_PER_COMMIT = 16
@@ -27,6 +27,7 @@ CREATE TABLE IF NOT EXISTS id_index_buffer (number INTEGER PRIMARY KEY, entries 
 -- The positions whose entries in `id_index_buffer` are void.
 CREATE TABLE IF NOT EXISTS id_index_deletions (position INTEGER PRIMARY KEY);
 """
+_SEARCH_QUERY = "SELECT key, position FROM json_each(?) CROSS JOIN id_index ON prefix = value"
 
 
 class IdIndex:
@@ -36,6 +37,7 @@ class IdIndex:
         self._database = database
         self._runs: list[SortedRun] = []
         self._flushing_runs: list[SortedRun] = []
+        self._filter: PrefixFilter | None = None  # Covers every buffer row, committed or not.
         self._loaded_number = 0  # The committed rows up to this number are in memory.
         self._next_number = 1
         for (number,) in database.query("SELECT number FROM id_index_buffer ORDER BY number"):
@@ -50,6 +52,15 @@ class IdIndex:
     def _may_have_buffer(self) -> bool:
         return bool(self._runs or self._flushing_runs) or self._next_number > self._loaded_number + 1
 
+    def _get_filter(self, reader: Reader) -> "PrefixFilter":
+        from replayhub.catalog.sorted_runs import PrefixFilter
+
+        if self._filter is None:
+            self._filter = PrefixFilter()
+            for run in self._list_runs(reader):
+                self._filter.add_prefixes(run.prefixes)
+        return self._filter
+
     def _load_row(self, number: int) -> None:
         from replayhub.catalog.sorted_runs import SortedRun, append_run
 
@@ -61,19 +72,22 @@ class IdIndex:
     def search(self, reader: Reader, segment_ids: list[str]) -> list[tuple[str, int]]:
         """Return (ID, position) for each record that may name one of `segment_ids`. Prefixes can collide."""
         prefixes = get_prefixes(segment_ids)
-        sql = "SELECT key, position FROM json_each(?) CROSS JOIN id_index ON prefix = value"
-        matches = reader.query(sql, encode_list(prefixes))
+        matches = reader.query(_SEARCH_QUERY, encode_list(prefixes))
         if self._may_have_buffer and (buffered := self._search_buffer(reader, prefixes)):
             matches = sorted({*matches, *buffered})
         return [(segment_ids[index], position) for index, position in matches]
 
-    def _search_buffer(self, reader: Reader, prefixes: list[int]) -> list[tuple[int, int]]:
-        from replayhub.catalog.sorted_runs import SortedRun, search_runs
+    def _list_runs(self, reader: Reader) -> list["SortedRun"]:
+        from replayhub.catalog.sorted_runs import SortedRun
 
         # A transaction also sees the rows of its group commit, which are not in memory yet.
         uncommitted = reader.query("SELECT entries FROM id_index_buffer WHERE number > ?", self._loaded_number)
-        runs = [*self._flushing_runs, *self._runs, *(SortedRun.deserialize(entries) for (entries,) in uncommitted)]
-        matches = list(search_runs(runs, prefixes))
+        return [*self._flushing_runs, *self._runs, *(SortedRun.deserialize(entries) for (entries,) in uncommitted)]
+
+    def _search_buffer(self, reader: Reader, prefixes: list[int]) -> list[tuple[int, int]]:
+        from replayhub.catalog.sorted_runs import search_runs
+
+        matches = list(search_runs(self._list_runs(reader), prefixes))
         sql = "SELECT position FROM id_index_deletions JOIN json_each(?) ON position = value"
         deleted = {row[0] for row in reader.query(sql, encode_list(position for _, position in matches))}
         return [(index, position) for index, position in matches if position not in deleted]
@@ -86,13 +100,34 @@ class IdIndex:
         if is_buffered and prefixes:
             from replayhub.catalog.sorted_runs import SortedRun
 
-            number, self._next_number = self._next_number, self._next_number + 1
-            entries = SortedRun.from_entries(prefixes, positions).serialize()
-            transaction.execute("INSERT INTO id_index_buffer VALUES (?, ?)", number, entries)
-            transaction.on_commit(functools.partial(self._load_row, number))
+            self._insert_run(transaction, SortedRun.from_entries(prefixes, positions))
         else:
             rows = sorted(zip(prefixes, positions, strict=True))
             transaction.execute_many("INSERT OR IGNORE INTO id_index VALUES (?, ?)", rows)
+
+    def buffer_unique_entries(self, transaction: Transaction, digests: bytes, positions: Iterable[int]) -> list[int]:
+        """Buffer each of the packed `digests` whose prefix occurs neither twice in them nor in the index.
+
+        Return the positions of the others, in order. None of `positions` may have had an entry.
+        """
+        from replayhub.catalog.sorted_runs import SortedRun, find_shared_entries
+
+        run = SortedRun.from_digests(digests, positions)
+        is_shared = find_shared_entries(run, self._list_runs(transaction), self._get_filter(transaction))
+        if transaction.query("SELECT 1 FROM id_index LIMIT 1"):
+            is_shared[[index for index, _ in transaction.query(_SEARCH_QUERY, encode_list(run.prefixes.tolist()))]] = (
+                True
+            )
+        if not is_shared.all():
+            self._insert_run(transaction, SortedRun(run.prefixes[~is_shared], run.positions[~is_shared]))
+        return sorted(run.positions[is_shared].tolist())
+
+    def _insert_run(self, transaction: Transaction, run: "SortedRun") -> None:
+        number, self._next_number = self._next_number, self._next_number + 1
+        transaction.execute("INSERT INTO id_index_buffer VALUES (?, ?)", number, run.serialize())
+        if self._filter:
+            self._filter.add_prefixes(run.prefixes)
+        transaction.on_commit(functools.partial(self._load_row, number))
 
     def delete_entries(self, transaction: Transaction, entries: Collection[tuple[str, int]]) -> None:
         """Delete the entries of adds, each of which is the only one of its position."""
@@ -126,6 +161,7 @@ class IdIndex:
             return True
         transaction.execute("DELETE FROM id_index_deletions WHERE NOT EXISTS (SELECT 1 FROM id_index_buffer)")
         transaction.on_commit(self._flushing_runs.clear)
+        self._filter = None
         return False
 
 

@@ -13,6 +13,7 @@ from replayhub.catalog.database import Reader, Transaction, encode_list
 
 SEQUENCE_BITS = 32
 PREFIXES = range(-(1 << 47), 1 << 47)
+_SEED_MODULUS = 0xFFFFFFFB
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS streams (
@@ -41,7 +42,7 @@ def split_position(position: int) -> tuple[int, int]:
 
 
 def compute_checksum(position: int, body: bytes) -> int:
-    return zlib.crc32(body, position % 0xFFFFFFFB)
+    return zlib.crc32(body, position % _SEED_MODULUS)
 
 
 def get_prefixes(segment_ids: Iterable[str]) -> list[int]:
@@ -57,7 +58,7 @@ def read_bodies(reader: Reader, positions: Collection[int]) -> Bodies:
     else:
         rows = reader.query(f"{select} JOIN json_each(?) ON position = value", encode_list(positions))
     bodies: Bodies = {
-        position: body for position, checksum, body in rows if checksum == compute_checksum(position, body)
+        position: body for position, checksum, body in rows if checksum == zlib.crc32(body, position % _SEED_MODULUS)
     }
     if len(bodies) < len(positions):
         absent = [position for position in positions if position not in bodies]
@@ -79,7 +80,7 @@ def read_gaps(reader: Reader, positions: range) -> BitMap64:
 
 
 def write_bodies(transaction: Transaction, bodies: Mapping[int, bytes]) -> None:
-    checksums = list(map(compute_checksum, bodies, bodies.values()))
+    checksums = [zlib.crc32(body, position % _SEED_MODULUS) for position, body in bodies.items()]
     transaction.insert_columns("INSERT OR REPLACE INTO records", list(bodies), checksums, list(bodies.values()))
 
 

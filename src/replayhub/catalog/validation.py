@@ -1,6 +1,5 @@
 """Checks records from other nodes before they are stored. A stored record is permanent, and is relayed to everyone."""
 
-import operator
 from collections.abc import Sequence
 from typing import Annotated, get_args
 from urllib.parse import urlsplit
@@ -47,13 +46,15 @@ _decode_add = msgspec.msgpack.Decoder(_ValidAdd).decode
 _decode_prune = msgspec.msgpack.Decoder(_ValidPrune).decode
 
 
-def validate_run(run: Run) -> None:
+def validate_run(run: Run) -> Sequence[Add]:
     if not 1 <= run.first_sequence <= MAX_SEQUENCE + 1 - len(run.bodies):
         raise InvalidRequestError(f"Malformed run in stream {run.stream}: its sequences exceed 1 to {MAX_SEQUENCE}.")
-    validate_bodies(get_kind(run.stream), run.bodies)
+    return validate_bodies(get_kind(run.stream), run.bodies)
 
 
-def validate_bodies(kind: int, bodies: Sequence[bytes | None]) -> None:
+def validate_bodies(kind: int, bodies: Sequence[bytes | None]) -> Sequence[Add]:
+    """Return the adds among `bodies`, so that a merge decodes each only once."""
+    adds: list[_ValidAdd] = []
     try:
         records = [body for body in bodies if body is not None]
         if len(records) < len(bodies) and kind != Kind.ADD:
@@ -62,8 +63,9 @@ def validate_bodies(kind: int, bodies: Sequence[bytes | None]) -> None:
             raise ValueError(f"it exceeds {MAX_RECORD_BYTES} bytes")
         if kind == Kind.ADD:  # Names repeat, and matching their pattern costs more than decoding.
             adds = list(map(_decode_add, records))
-            for field in ("task", "site", "agent"):
-                for name in set(map(operator.attrgetter(field), adds)):
+            tasks, sites = {add.task for add in adds}, {add.site for add in adds}
+            for field, names in ("task", tasks), ("site", sites), ("agent", {add.agent for add in adds}):
+                for name in names:
                     if not NAME_PATTERN.match(name):
                         raise ValueError(f"{field} is {name!r:.100}, expected {NAME_RULE}")
         else:
@@ -71,6 +73,7 @@ def validate_bodies(kind: int, bodies: Sequence[bytes | None]) -> None:
                 _validate_prune_or_setting(kind, body)
     except (ValueError, TypeError, OverflowError, RecursionError) as error:
         raise InvalidRequestError(f"Malformed catalog record of kind {kind}: {error}.") from error
+    return adds
 
 
 def _validate_prune_or_setting(kind: int, body: bytes) -> None:

@@ -39,7 +39,7 @@ class Totals(msgspec.Struct, frozen=True):
     @classmethod
     def from_segments(cls, adds: Collection[Add]) -> "Totals":
         """Return the totals of `adds` that all name different segments."""
-        stored_bytes = sum([add.stored_size for add in adds])
+        stored_bytes = sum([add.compressed_size or add.size for add in adds])
         return cls(len(adds), stored_bytes, sum([add.size for add in adds]) - stored_bytes)
 
     @property

@@ -1,6 +1,7 @@
 """Estimates how fast the network produces segments, and how fast this node can download them. Only for display (R3)."""
 
 import contextlib
+import itertools
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 
@@ -39,8 +40,12 @@ class OutputMeter:
         self._is_counted = is_counted
 
     def _count_adds(self, transaction: Transaction, adds: list[Add]) -> None:
+        # The first add dates the network. The others matter only within the window, which most of a history precedes.
+        start_time = self._get_wall_time() - (OUTPUT_WINDOW_HOURS + 1) * HOUR_SECONDS
+        first_adds = list(itertools.islice(filter(self._is_counted, adds), 1))
+        recent_adds = [add for add in adds if add.time >= start_time and add not in first_adds]
         by_hour: dict[int, list[Add]] = {}
-        for add in filter(self._is_counted, adds):
+        for add in [*first_adds, *filter(self._is_counted, recent_adds)]:
             by_hour.setdefault(int(add.time // HOUR_SECONDS), []).append(add)
         for hour, group in by_hour.items():
             transaction.execute(_UPSERT, hour, group[0].time, sum(add.stored_size for add in group))
