@@ -87,10 +87,18 @@ class IdIndex:
     def _search_buffer(self, reader: Reader, prefixes: list[int]) -> list[tuple[int, int]]:
         from replayhub.catalog.sorted_runs import search_runs
 
-        matches = list(search_runs(self._list_runs(reader), prefixes))
-        sql = "SELECT position FROM id_index_deletions JOIN json_each(?) ON position = value"
-        deleted = {row[0] for row in reader.query(sql, encode_list(position for _, position in matches))}
-        return [(index, position) for index, position in matches if position not in deleted]
+        return _omit_deleted(reader, list(search_runs(self._list_runs(reader), prefixes)))
+
+    def read_entries(self, prefixes: range) -> list[tuple[int, int]]:
+        """Return the prefix and position of each entry within `prefixes`, in order."""
+        sql = "SELECT prefix, position FROM id_index WHERE prefix >= ? AND prefix < ? ORDER BY 1, 2"
+        entries = self._database.query(sql, prefixes.start, prefixes.stop)
+        if runs := [*self._flushing_runs, *self._runs]:
+            from replayhub.catalog.sorted_runs import read_slice
+
+            buffered = list(zip(*(column.tolist() for column in read_slice(runs, prefixes)), strict=True))
+            entries = sorted({*entries, *_omit_deleted(self._database, buffered)})
+        return entries
 
     def insert_entries(
         self, transaction: Transaction, segment_ids: Sequence[str], positions: Sequence[int], *, is_buffered: bool
@@ -163,6 +171,13 @@ class IdIndex:
         transaction.on_commit(self._flushing_runs.clear)
         self._filter = None
         return False
+
+
+def _omit_deleted(reader: Reader, entries: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    """`entries` are from the buffer, and end with a position."""
+    sql = "SELECT position FROM id_index_deletions JOIN json_each(?) ON position = value"
+    deleted = {row[0] for row in reader.query(sql, encode_list(position for _, position in entries))}
+    return [entry for entry in entries if entry[1] not in deleted]
 
 
 def _insert_slice(run: "SortedRun", transaction: Transaction) -> None:

@@ -13,6 +13,7 @@ from replayhub.catalog.database import Reader, Transaction, encode_list
 
 SEQUENCE_BITS = 32
 PREFIXES = range(-(1 << 47), 1 << 47)
+PREFIX_DIGIT_COUNT = 12
 _SEED_MODULUS = 0xFFFFFFFB
 
 SCHEMA = """
@@ -47,7 +48,12 @@ def compute_checksum(position: int, body: bytes) -> int:
 
 def get_prefixes(segment_ids: Iterable[str]) -> list[int]:
     """Return the index key of each ID: a signed 48-bit integer, which SQLite stores in six bytes."""
-    return [int(segment_id[:12], 16) - (1 << 47) for segment_id in segment_ids]
+    return [int(segment_id[:PREFIX_DIGIT_COUNT], 16) - (1 << 47) for segment_id in segment_ids]
+
+
+def format_prefix(prefix: int) -> str:
+    """Return the first digits of the IDs that have the index key `prefix`."""
+    return (prefix - PREFIXES.start).to_bytes(PREFIX_DIGIT_COUNT // 2).hex()
 
 
 def read_bodies(reader: Reader, positions: Collection[int]) -> Bodies:

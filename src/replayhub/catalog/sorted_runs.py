@@ -99,7 +99,11 @@ def iterate_slices(runs: Sequence[SortedRun], prefixes: range, slice_size: int) 
     """Yield all entries in order, about `slice_size` at a time if they are uniformly distributed over `prefixes`."""
     step = max(1, len(prefixes) * slice_size // sum(len(run.prefixes) for run in runs))
     for start in prefixes[::step]:
-        spans = (slice(*run.prefixes.searchsorted([start, start + step])) for run in runs)
-        yield _merge_runs(
-            SortedRun(run.prefixes[span], run.positions[span]) for run, span in zip(runs, spans, strict=True)
-        )
+        yield read_slice(runs, range(start, start + step))
+
+
+def read_slice(runs: Sequence[SortedRun], prefixes: range) -> SortedRun:
+    spans = (slice(*run.prefixes.searchsorted([prefixes.start, prefixes.stop])) for run in runs)
+    return _merge_runs(
+        SortedRun(run.prefixes[span], run.positions[span]) for run, span in zip(runs, spans, strict=True)
+    )

@@ -172,6 +172,14 @@ class CatalogView:
                 result.adds.setdefault(segment_id, {})[position] = add
         return result
 
+    def get_prefix_page(self, offset: int, entry_count: int) -> tuple[range, int | None]:
+        """Return the prefixes from `offset` on that have about `entry_count` index entries, and the next offset.
+
+        IDs are hashes, and each add leaves one entry: its own, or that of its prune.
+        """
+        stop = offset + len(rows.PREFIXES) * entry_count // max(1, len(self.add_positions))
+        return rows.PREFIXES[offset:stop], stop if stop < len(rows.PREFIXES) else None
+
     def get_add(self, segment_id: str) -> Add | None:
         """Return an add of a live segment, or None for an unknown ID. Raise SegmentPrunedError for a pruned one."""
         lookup = self.look_up([segment_id])

@@ -14,14 +14,18 @@ from replayhub.units import format_count
 @click.command("verify")
 @admin_kit_option
 @create_timeout_option("60s", "each page of a check")
+@click.option(
+    "--skip-payloads", is_flag=True, help="Hash no replica. A copy then counts if its file has the right size."
+)
 @json_option
-def command(kit_path: Path, timeout_seconds: float, as_json: bool) -> None:
+def command(kit_path: Path, timeout_seconds: float, skip_payloads: bool, as_json: bool) -> None:
     """Audit every catalog, hash every replica and count copies.
 
     Exits with 1 if a promise is at risk. The network stays in service meanwhile.
     """
     with Progress() as progress:
-        verification = verify_network(NetworkClient.from_admin_kit(kit_path, timeout_seconds), progress.show_message)
+        client = NetworkClient.from_admin_kit(kit_path, timeout_seconds)
+        verification = verify_network(client, progress.show_message, skip_payloads=skip_payloads)
     print_result(verification, _format_verification(verification), as_json=as_json)
     if verification.problems:
         raise SystemExit(1)

@@ -81,16 +81,18 @@ def _scrub_catalogs(
             yield f"The catalog scrub of {name} did not finish. {error}"
 
 
-def verify_network(client: NetworkClient, show_progress: ShowProgress) -> Verification:
+def verify_network(client: NetworkClient, show_progress: ShowProgress, *, skip_payloads: bool = False) -> Verification:
     def audit_hub(name: str) -> HubAudit:
         # Both checks run concurrently: the audit mostly waits for peers, and the scrub for the disk.
         requests: dict[str, AuditCatalog | ScrubReplicas] = {"record": AuditCatalog(), "replica": ScrubReplicas()}
+        if skip_payloads:
+            del requests["replica"]
         totals, errors = run_for_each(
             requests, lambda noun: run_check(client.connect_to_hub(name), requests[noun], noun, show_progress), math.inf
         )
         if errors:
             raise next(iter(errors.values()))
-        return HubAudit(totals["record"], totals["replica"])
+        return HubAudit(totals["record"], totals.get("replica", CheckTotals()))
 
     statuses, errors = client.fetch_statuses()
     serving = {name: status for name, status in statuses.items() if is_serving(status)}

@@ -26,6 +26,7 @@ from replayhub.hub.recovery.readiness import Readiness
 from replayhub.hub.replicas.index import LOST, NO_PARTNER, UNAVAILABLE, UNCHECKED_PARTNER, ReplicaState
 from replayhub.hub.replicas.scrub import LISTING_RETRY_SECONDS, Scrubber
 from replayhub.hub.replicas.store import DISK_STALL_SECONDS, ReplicaStore
+from replayhub.hub.replication.copy_count import CopyCounter
 from replayhub.hub.replication.eviction import EVICTION_CONCURRENCY, Evictor
 from replayhub.hub.replication.missing_replica_scan import Census
 from replayhub.hub.replication.offloading import OFFLOAD_INTERVAL_SECONDS, Offloader
@@ -111,6 +112,7 @@ class Hub(Node):
         self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
+        self.copy_counter = CopyCounter(self.catalog, self.links, self.replicas, self.surveyor, self.get_hub_state)
         self.evictor = Evictor(self.replicas, self.surveyor)
         self.upload_completer = UploadCompleter(
             self.catalog, self.replicas, self.surveyor, self.author, self.range_uploader

@@ -3,12 +3,15 @@
 Two checks recompute everything from stored rows, one page of one stream at a time. The local check finds rows that are
 lost or altered, and index entries that are lost. The Merkle comparison with a hub finds rows that are consistent in
 themselves but wrong. Sequence ranges are its tree nodes, and it requests a whole level in one message.
+
+Searching the ID index reads a random page for each ID. So `verify` first sums the index in one ordered pass, by the
+slice of records that each entry names, and searches only for the slices whose records give another sum.
 """
 
 import asyncio
 import logging
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 import msgspec
@@ -28,6 +31,9 @@ logger = logging.getLogger(__name__)
 
 PAGE_ID_COUNT = 8192  # The unit of comparison and repair. It is large, so that a pass needs few requests.
 SLICE_ID_COUNT = 256  # The unit of work on the event loop. It is small, so that requests are not delayed.
+HASH_SLICE_ID_COUNT = 1024  # Hashing decodes and searches nothing.
+INDEX_SLICE_ENTRY_COUNT = 2048
+INDEX_SLICES_PER_PAGE = 64
 SLICE_INTERVAL_SECONDS = 0.001
 FAN_OUT = 32
 REPAIR_BATCH_SIZE = 256
@@ -45,9 +51,9 @@ def _count_records(stream: int, id_count: int) -> int:
     return max(1, id_count // MAX_IDS_PER_PRUNE) if get_kind(stream) == Kind.PRUNE else id_count
 
 
-async def _iterate_slices(catalog: Catalog, stream: int, first: int, last: int) -> AsyncIterator[range]:
+async def _iterate_slices(catalog: Catalog, stream: int, first: int, last: int, id_count: int) -> AsyncIterator[range]:
     """Yield the positions of a sequence range, and leave the event loop to other tasks after each full slice."""
-    positions, slice_size = catalog.get_positions(stream, first, last), _count_records(stream, SLICE_ID_COUNT)
+    positions, slice_size = catalog.get_positions(stream, first, last), _count_records(stream, id_count)
     for start in range(0, len(positions), slice_size):
         yield positions[start : start + slice_size]
         await asyncio.sleep(SLICE_INTERVAL_SECONDS if start + slice_size <= len(positions) else 0)
@@ -62,7 +68,7 @@ async def compute_range_hashes(catalog: Catalog, request: GetRangeHashes) -> lis
         if not (catalog.is_in_effect(Dot(request.stream, first)) and catalog.is_in_effect(Dot(request.stream, last))):
             raise UnavailableError(f"Sequences {first} to {last} of stream {request.stream} have not arrived here.")
         hasher = blake3()
-        async for positions in _iterate_slices(catalog, request.stream, first, last):
+        async for positions in _iterate_slices(catalog, request.stream, first, last, HASH_SLICE_ID_COUNT):
             bodies = catalog.read_intact(positions)
             hasher.update(msgspec.msgpack.encode([bodies.get(position, "damaged") for position in positions]))
         hashes.append(hasher.digest(8))
@@ -83,12 +89,37 @@ class CatalogAuditor:
         self._generator = generator
         # A hub's `ConflictResolver.prepare_replacement`. A site waits until the hubs have a majority.
         self.break_tie: Callable[[int, bytes, bytes], Awaitable[bool]] | None = None
+        self._index_sums: defaultdict[int, int] = defaultdict(int)  # By the first position of a slice.
+
+    async def sum_index_page(self, offset: int) -> int | None:
+        """Sum a part of the ID index, and return the offset of the next part. Offset 0 starts a pass.
+
+        An incomplete, repeated or outdated sum differs from that of the records, and so only causes a search.
+        """
+        catalog, sums = self._catalog, self._index_sums
+        if not offset:
+            sums.clear()
+        for _ in range(INDEX_SLICES_PER_PAGE):
+            prefixes, next_offset = catalog.get_prefix_page(offset, INDEX_SLICE_ENTRY_COUNT)
+            add_numbers = {
+                catalog.get_position(Dot(key, 0)) >> rows.SEQUENCE_BITS for key in catalog.get_heads(Kind.ADD)
+            }
+            for entry in catalog.id_index.read_entries(prefixes):
+                position = entry[1]
+                if position >> rows.SEQUENCE_BITS in add_numbers:
+                    position -= (position - 1) % SLICE_ID_COUNT
+                sums[position] += hash(entry)
+            if next_offset is None:
+                return None
+            offset = next_offset
+            await asyncio.sleep(SLICE_INTERVAL_SECONDS)
+        return offset
 
     async def run_pass(self) -> None:
         await asyncio.sleep(FIRST_PASS_DELAY_SECONDS)
         start = self.find_next_page(None)
         while start:
-            record_count, _, _ = await self.audit_page(start)
+            record_count, _, _ = await self.audit_page(start, may_use_sums=False)
             page_fraction = record_count / _count_records(start.stream, PAGE_ID_COUNT)
             start = self.find_page_after(start, record_count)
             await asyncio.sleep(max(MIN_PAGE_INTERVAL_SECONDS, page_fraction * FULL_PAGE_INTERVAL_SECONDS))
@@ -112,14 +143,15 @@ class CatalogAuditor:
         following = min((key for key in keys if key > after), default=None)
         return Dot(following[1], 1) if following else None
 
-    async def audit_page(self, start: Dot) -> tuple[int, int, int]:
+    async def audit_page(self, start: Dot, *, may_use_sums: bool) -> tuple[int, int, int]:
         """Audit and repair the page at `start`. Return the numbers of checked, faulty and unconfirmed records."""
         stream, first = start
         last = min(self._catalog.vector.heads[stream], first + _count_records(stream, PAGE_ID_COUNT) - 1)
         fault_count = 0
-        async for positions in _iterate_slices(self._catalog, stream, first, last):
+        async for positions in _iterate_slices(self._catalog, stream, first, last, SLICE_ID_COUNT):
             bodies = self._catalog.read_intact(positions)
-            unindexed = self._find_unindexed(get_kind(stream), bodies)
+            index_sum = self._index_sums.pop(positions.start, None) if may_use_sums else None
+            unindexed = self._find_unindexed(get_kind(stream), bodies, index_sum)
             await self._catalog.restore_records(unindexed)
             fault_count += len(positions) - len(bodies) + len(unindexed)
         if fault_count:
@@ -154,16 +186,19 @@ class CatalogAuditor:
                     {catalog.get_position(dot): body for dot, body in response.bodies if body or accepts_gaps}
                 )
 
-    def _find_unindexed(self, kind: int, bodies: rows.Bodies) -> rows.Bodies:
+    def _find_unindexed(self, kind: int, bodies: rows.Bodies, index_sum: int | None) -> rows.Bodies:
         """Return the records that a lookup of their IDs would miss."""
         if kind == Kind.ADD:
-            entries = [(decode_add(body).id, position) for position, body in bodies.items() if body]
+            entries = [(decode_add(body).digest.hex(), position) for position, body in bodies.items() if body]
         elif kind == Kind.PRUNE:
             prunes = {position: decode_prune(body) for position, body in bodies.items() if body}
             entries = [(segment_id, position) for position, prune in prunes.items() for segment_id in prune.ids]
         else:
             return {}
-        indexed = set(self._catalog.id_index.search(self._catalog.database, [segment_id for segment_id, _ in entries]))
+        segment_ids, positions = [segment_id for segment_id, _ in entries], [position for _, position in entries]
+        if index_sum == sum(map(hash, zip(rows.get_prefixes(segment_ids), positions, strict=True))):
+            return {}
+        indexed = set(self._catalog.id_index.search(self._catalog.database, segment_ids))
         return {position: bodies[position] for segment_id, position in entries if (segment_id, position) not in indexed}
 
     async def _compare_with_any_hub(self, stream: int, root: Range) -> list[Dot] | None:

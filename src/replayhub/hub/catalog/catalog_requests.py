@@ -27,6 +27,7 @@ from replayhub.transport.messages.status import ListSegments, SegmentEntry, Segm
 from replayhub.transport.messages.sync import GetRangeHashes, GetRecords, RecordsResponse
 from replayhub.transport.service import Principal
 
+INDEX_PASS = -1  # In a page token, instead of a stream.
 SCRUB_PAGE_COUNT = 1024  # Database pages per request. A checkpoint can wait for them.
 # An upload's commit can wait behind one window of a prune, whose IDs each rewrite about two pages. A save takes several
 # round trips between hubs anyway, so a window has as many IDs as a hub applies in about one.
@@ -81,10 +82,12 @@ class CatalogRequests:
 
     async def handle_audit(self, _principal: Principal, request: AuditCatalog) -> CheckPage:
         auditor = self._node.auditor
-        start = auditor.find_next_page(Dot(*parse_page_token(request.page_token)) if request.page_token else None)
-        if start is None:
+        stream, offset = parse_page_token(request.page_token or f"{INDEX_PASS}:0")
+        if stream == INDEX_PASS and (next_offset := await auditor.sum_index_page(offset)):
+            return CheckPage(0, 0, f"{INDEX_PASS}:{next_offset}")
+        if (start := auditor.find_next_page(None if stream == INDEX_PASS else Dot(stream, offset))) is None:
             return CheckPage(0, 0, None)
-        record_count, fault_count, unconfirmed_count = await auditor.audit_page(start)
+        record_count, fault_count, unconfirmed_count = await auditor.audit_page(start, may_use_sums=True)
         following = auditor.find_page_after(start, record_count)
         next_page_token = f"{following.stream}:{following.sequence}" if following else None
         return CheckPage(record_count, fault_count, next_page_token, unconfirmed_count=unconfirmed_count)

@@ -133,6 +133,9 @@ class ReplicaIndex:
     def list_page(self, after_id: str, limit: int) -> list[Replica]:
         return self._select_rows("id > unhex(?) ORDER BY id LIMIT ?", after_id, limit)
 
+    def list_range(self, first_id: str, last_id: str, limit: int) -> list[Replica]:
+        return self._select_rows("id BETWEEN unhex(?) AND unhex(?) ORDER BY id LIMIT ?", first_id, last_id, limit)
+
     def list_unavailable(self, after_id: str, limit: int) -> list[Replica]:
         """Return a page of the missing replicas that have no source, lost ones included."""
         condition = f"{_IS_UNAVAILABLE} AND id > unhex(?) ORDER BY id LIMIT ?"

@@ -12,7 +12,7 @@ from replayhub.hub.replication.upload_reserve import compute_upload_reserve
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.placement import COPY_COUNT, Placement
-from replayhub.transport.messages.admin import CheckPage, CountCopies, VerifyCopies
+from replayhub.transport.messages.admin import VerifyCopies
 from replayhub.transport.messages.base import Empty
 from replayhub.transport.messages.replication import (
     AcquireReplicas,
@@ -22,7 +22,6 @@ from replayhub.transport.messages.replication import (
     SurveyReplicas,
     VouchForReplicas,
 )
-from replayhub.transport.messages.status import ListSegments
 from replayhub.transport.messages.sync import HubState
 from replayhub.transport.service import Principal
 
@@ -261,20 +260,6 @@ class Surveyor:
         adds = self._node.catalog.look_up(request.ids).adds
         unlisted = {segment_id: False for segment_id in request.ids if segment_id not in adds}
         return unlisted | await self.verify_first_batch(next(iter(item.values())) for item in adds.values())
-
-    async def handle_count_copies(self, _principal: Principal, request: CountCopies) -> CheckPage:
-        page = self._node.list_segments(ListSegments(page_token=request.page_token))
-        faulty_ids = [segment.id for segment in page.segments]
-        for should_recheck in (False, request.excluded_hub is None):  # One survey can miss a copy that is moving.
-            if faulty_ids:
-                survey = await self.survey_hubs(
-                    faulty_ids, should_recheck=should_recheck, should_open_files=request.excluded_hub is not None
-                )
-                counts = {item: survey.count_ready_holders(item, request.excluded_hub) for item in faulty_ids}
-                deficient_ids = [segment_id for segment_id, count in counts.items() if count < request.required_count]
-                faulty_ids = list(self._node.catalog.look_up(deficient_ids).adds)
-        await self._index.schedule_checks(faulty_ids)
-        return CheckPage(len(page.segments), len(faulty_ids), page.next_page_token, faulty_ids)
 
 
 def _is_failing(missing: Replica) -> bool:

@@ -49,6 +49,14 @@ class SurveyReplicas(Request[Holdings]):
     should_open_files: bool = False  # A file that cannot be opened does not count.
 
 
+class ListHeldReplicas(Request[Holdings]):
+    """Like `SurveyReplicas`, for the hub's first MAX_BATCH_ID_COUNT rows from `first_id` to `last_id`."""
+
+    first_id: SegmentId
+    last_id: SegmentId
+    should_open_files: bool = False
+
+
 class VouchForReplicas(Request[Holdings]):
     """Asks which of `ids` the hub holds as unmarked replicas whose hash is correct now (R6)."""
 
