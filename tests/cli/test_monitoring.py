@@ -74,8 +74,10 @@ def test_verify_reports_a_damaged_replica_until_it_is_repaired(start_network):
     with network.pause_background_checks():
         path = network.hubs[1].get_segment_path(segment_id)
         path.write_bytes(path.read_bytes()[::-1])
+        unhashed = json.loads(network.run_admin_cli("verify", "--json", "--skip-payloads").stdout)
         report = json.loads(network.run_admin_cli("verify", "--json", expected_exit_code=1).stdout)
 
+    assert (unhashed["hubs"]["hub-2"]["replicas"]["checked_count"], unhashed["copies"]["checked_count"]) == (0, 1)
     assert report["hubs"]["hub-2"]["replicas"]["faulty_ids"] == [segment_id]
     wait_until(lambda: network.run_admin_cli("verify", expected_exit_code=None).returncode == 0)
     assert network.hubs[1].has_intact_segment(segment_id)

@@ -33,6 +33,8 @@ class Catalog(CatalogView):
         self.prune_listeners: list[Callable[[Transaction, list[str]], None]] = []
         # Called on commit with the adds of a bulk load that are the only records of their IDs, by position.
         self.bulk_listeners: list[Callable[[dict[int, Add]], None]] = []
+        # Called in the transaction that restores records, with their positions.
+        self.restore_listeners: list[Callable[[Transaction, list[int]], None]] = []
         # Called on commit with the positions in effect that were collected or restored.
         self.rewrite_listeners: list[Callable[[list[int]], None]] = []
 
@@ -115,6 +117,8 @@ class Catalog(CatalogView):
                     transaction.set_value("catalog_totals", totals)
             for position in bodies:
                 transaction.on_commit(functools.partial(self.damaged_positions.discard, position))
+            for listener in self.restore_listeners:
+                listener(transaction, list(bodies))
             self._announce_rewrite(transaction, list(bodies))
             transaction.on_commit(self.changed.notify)
 

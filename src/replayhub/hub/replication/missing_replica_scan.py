@@ -3,13 +3,17 @@
 All other repair starts from a row. Here each hub compares the catalog with its rows, for the segments whose home it is:
 all of them after its start, after a change of the members or their disks, and periodically; in between, the new ones.
 A segment with fewer than two replicas has a home without one, so some hub finds it, whatever the cause.
+A pass continues at the stored position of the previous one and wraps around, so restarts starve no segment.
 """
 
 import asyncio
+import contextlib
+import itertools
 from collections.abc import Awaitable, Callable
 
 from replayhub.catalog.bitmap import BitMap64
 from replayhub.concurrency import get_time
+from replayhub.errors import StorageFullError
 from replayhub.hub.replicas.index import ReplicaIndex
 from replayhub.hub.replication.replica_query import SURVEY_BATCH_SIZE, Surveyor
 from replayhub.hub.replication.topology import Topology, TopologyView
@@ -20,6 +24,7 @@ from replayhub.transport.messages.base import Upload
 POLL_INTERVAL_SECONDS = 0.5
 PAGE_PAUSE_SECONDS = 0.005
 NEW_SEGMENT_DELAY_SECONDS = 20.0  # By then a new segment has normally reached its homes, and needs no survey.
+STORE_INTERVAL_SECONDS = 5.0
 PASS_INTERVAL_SECONDS = 60.0
 PASS_INTERVAL_SECONDS_PER_SEGMENT = 0.002
 
@@ -49,6 +54,8 @@ class Census:
         self._known = BitMap64()  # Checked, unchecked or recent.
         self._next_intake_time = 0.0
         self._next_pass_time = 0.0
+        self._position = node.database.get_value("census_position", int) or 0
+        self._next_store_time = 0.0
 
     @property
     def is_complete(self) -> bool:
@@ -72,6 +79,8 @@ class Census:
             self._inconclusive = (self._inconclusive - positions) | inconclusive
             self._unchecked -= positions
             self._recent |= inconclusive
+            if len(positions) == SURVEY_BATCH_SIZE:
+                await self._advance_position(positions.max() + 1)
             await self._catalog.scan_pacer.pause(PAGE_PAUSE_SECONDS)
             if self._topology.is_sweeping:  # The holders are requesting most of what this pass would find.
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -92,7 +101,15 @@ class Census:
             self._unchecked |= self._recent
             self._recent, self._known = listed - self._known, listed.copy()
             self._next_intake_time = now + NEW_SEGMENT_DELAY_SECONDS
-        return self._unchecked[:SURVEY_BATCH_SIZE]
+        following = itertools.islice(self._unchecked.iter_equal_or_larger(self._position), SURVEY_BATCH_SIZE)
+        return BitMap64(following) or self._unchecked[:SURVEY_BATCH_SIZE]
+
+    async def _advance_position(self, position: int) -> None:
+        self._position = position
+        if get_time() >= self._next_store_time:
+            self._next_store_time = get_time() + STORE_INTERVAL_SECONDS
+            with contextlib.suppress(StorageFullError):
+                await self._node.database.set_value("census_position", self._position)
 
     def _start_pass(self) -> None:
         self._unchecked = self._known - self._recent
