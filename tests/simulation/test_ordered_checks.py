@@ -29,7 +29,8 @@ def test_audit_searches_the_index_only_for_a_slice_that_lost_an_entry(monkeypatc
             assert await world.count_audit_faults(hub) == len(lost_ids)
         searched_ids = {segment_id for call in search.call_args_list for segment_id in call.args[1]}
         assert set(lost_ids) <= searched_ids
-        assert len(searched_ids) <= audit.SLICE_ID_COUNT * len(lost_ids)
+        assert bool(searched_ids) == bool(lost_ids)
+        assert len(searched_ids - set(segment_ids[:3])) <= audit.SLICE_ID_COUNT  # The oracle looks up the pruned IDs.
         lookup = catalog.look_up(segment_ids)
         assert (lookup.prunes.keys(), lookup.adds.keys()) == (set(segment_ids[:3]), set(segment_ids[3:]))
 

@@ -155,12 +155,9 @@ class GroupIndex:
             staged[add.task][add.site].append(position)
         self._staged_positions.update(adds)
         positions = sorted(adds)
-        while positions:
-            zone_number = positions[0] >> ZONE_BITS
-            count = bisect.bisect_left(positions, get_zone_span(zone_number).stop)
-            zone_adds = list(map(adds.__getitem__, positions[:count]))
-            self._unstored_numbers.add(positions[0] >> BLOCK_BITS)
-            del positions[:count]
+        self._unstored_numbers.update(number for number, _ in _split_positions(positions, BLOCK_BITS))
+        for zone_number, zone_positions in _split_positions(positions, ZONE_BITS):
+            zone_adds = list(map(adds.__getitem__, zone_positions))
             earliest_times = [add.earliest_time for add in zone_adds if add.earliest_time is not None]
             self._extend_time_range(zone_number, [add.time for add in zone_adds] + earliest_times)
 
@@ -206,6 +203,16 @@ class GroupIndex:
             self._indexed.update(page)
             self._indexed.run_optimize()
         return len(unindexed) > len(page)
+
+
+def _split_positions(positions: list[int], bit_count: int) -> Iterator[tuple[int, list[int]]]:
+    """Group the sorted `positions` by `position >> bit_count`."""
+    start = 0
+    while start < len(positions):
+        number = positions[start] >> bit_count
+        stop = bisect.bisect_left(positions, (number + 1) << bit_count, start)
+        yield number, positions[start:stop]
+        start = stop
 
 
 def split_by_stream(positions: BitMap64) -> list[range]:
