@@ -42,7 +42,7 @@ def _measure_copy(node: LocalNode, segment_count: int, *options: str) -> None:
     report_figure("its writes until then", _read_written_gigabytes(node), "GB")
     require(get_status(node).segment_count == segment_count, f"{segment_count} segments at {node.name}")
     log_path = node.directory / "node.log"
-    wait_until(lambda: "ID index of the copied catalog" in log_path.read_text(), "a written ID index", 0.2)
+    wait_until(lambda: "buffered entries to the ID index" in log_path.read_text(), "a written ID index", 0.2)
     report_figure("its ID index is written", time.monotonic() - start_time, "s")
     report_figure("its writes until then", _read_written_gigabytes(node), "GB")
     report_figure("its catalog", get_database_path(node).stat().st_size / 1e9, "GB")

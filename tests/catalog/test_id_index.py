@@ -2,9 +2,12 @@
 
 import asyncio
 import random
+from unittest import mock
 
+import msgspec
 import pytest
 
+from replayhub.catalog.group_index import GroupIndex
 from replayhub.catalog.records import Kind, create_stream_id
 from replayhub.catalog.rows import get_prefixes
 from replayhub.catalog.view import Totals
@@ -75,6 +78,46 @@ async def test_buffered_prune_refuses_an_add_after_a_restart(tmp_path):
         assert await list_ids(catalog) == [IDS[5]]
         with pytest.raises(SegmentPrunedError):
             catalog.get_add(IDS[0])
+
+
+@run_async
+async def test_large_prune_changes_the_index_table_only_at_the_flush(monkeypatch):
+    async with open_catalog() as catalog:
+        await merge_records(catalog, 1, list(map(create_add, IDS[:140])))
+        await catalog.id_index.flush_buffer()
+        entries = catalog.database.query("SELECT * FROM id_index")
+        monkeypatch.setattr("replayhub.catalog.catalog.MIN_BULK_ID_COUNT", 1000)
+        await merge_records(catalog, 1, [create_prune(IDS[:130])])
+        assert catalog.database.query("SELECT * FROM id_index") == entries
+        lookup = catalog.look_up(IDS)
+        assert (lookup.prunes.keys(), lookup.adds.keys()) == (set(IDS[:130]), set(IDS[130:140]))
+        await catalog.id_index.flush_buffer()
+        assert (catalog.look_up(IDS), count_rows(catalog, "id_index")) == (lookup, 140)
+
+
+@run_async
+async def test_flush_keeps_the_entry_of_a_replaced_add():
+    async with open_catalog() as catalog:
+        await merge_records(catalog, 1, list(map(create_add, IDS[:5])))
+        add = msgspec.structs.replace(create_add(IDS[0]), size=1)
+        await catalog.restore_records({catalog.add_positions.min(): msgspec.msgpack.encode(add)})
+        await catalog.id_index.flush_buffer()
+        assert catalog.get_add(IDS[0]) == add
+
+
+@run_async
+async def test_bulk_load_looks_up_only_repeated_and_pruned_ids_and_fills_the_group_index():
+    async with open_catalog() as catalog:
+        group_index = GroupIndex(catalog)
+        await merge_records(catalog, 1, [create_prune(IDS[:1])])
+        await merge_records(catalog, 1, list(map(create_add, IDS[1:5])))
+        with mock.patch.object(catalog, "look_up", wraps=catalog.look_up) as look_up:
+            await merge_records(catalog, 2, list(map(create_add, [*IDS[:2], *IDS[5:20], IDS[5]])))
+        assert look_up.call_args.args[0] == [*IDS[:2], IDS[5], IDS[5]]
+        with mock.patch.object(catalog, "read_adds", wraps=catalog.read_adds) as read_adds:
+            [positions] = (await group_index.list_segments()).values()
+        assert sum(len(call.args[0]) for call in read_adds.call_args_list) == 4
+        assert sorted(add.id for add in catalog.read_adds(list(positions)).values()) == sorted(IDS[1:20])
 
 
 @run_async

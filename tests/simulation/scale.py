@@ -35,6 +35,7 @@ PROPORTIONAL_CONSTANTS = [
 # A size threshold lies within the range of the agents' segments, so that a run has segments on both of its sides.
 FIXED_CONSTANTS = {
     "catalog.catalog.MIN_BULK_ID_COUNT": 4,
+    "catalog.catalog.MIN_BUFFERED_PRUNE_SIZE": 2,
     "segment.header.MAX_HEADER_BYTES": 320,
     "store.compression.MIN_COMPRESSED_SEGMENT_BYTES": 750,
     "store.deferred_file.MAX_DEFERRED_FILE_BYTES": 800,

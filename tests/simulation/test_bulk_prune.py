@@ -26,9 +26,10 @@ def test_prune_keeps_a_bounded_window_of_records_in_flight():
         await prune
 
         assert catalog.look_up(segment_ids).prunes.keys() == set(segment_ids)
-        assert hub.query("SELECT count(*) FROM id_index") == [(len(segment_ids),)]
         assert list(catalog.get_heads(Kind.PRUNE).values()) == [MAX_BATCH_ID_COUNT // MAX_IDS_PER_PRUNE]
         assert max(pending_counts) == MAX_PRUNE_WINDOW_SIZE // MAX_IDS_PER_PRUNE
         assert get_time() - start_time < 6  # One record of 128 IDs at a time takes 32 round trips of 0.4 s.
+        await world.wait_until(lambda: not catalog.id_index.buffered_count)
+        assert hub.query("SELECT count(*) FROM id_index") == [(len(segment_ids),)]
 
     run_script(run_scenario)

@@ -21,6 +21,7 @@ from replayhub.catalog.vectors import Heads
 from replayhub.catalog.view import CatalogView, Lookup, Totals
 
 MIN_BULK_ID_COUNT = 8192  # Only a node that is catching up requests batches of this size.
+MIN_BUFFERED_PRUNE_SIZE = 128
 
 
 class Catalog(CatalogView):
@@ -247,12 +248,15 @@ class Catalog(CatalogView):
         segment_ids = [segment_id for segment_id, _ in entries]
         known = self.look_up(segment_ids, transaction, skip_damaged_adds=True)
         positions = [position for _, position in entries]
-        self.id_index.insert_entries(transaction, segment_ids, positions, is_buffered=is_bulk)
+        is_buffered = is_bulk or len(segment_ids) >= MIN_BUFFERED_PRUNE_SIZE
+        self.id_index.insert_entries(transaction, segment_ids, positions, is_buffered=is_buffered)
         # Collection. The prune record and its index entries stay for ever and commit together with this deletion, so
         # the ID is refused without the add, whichever node or backup offers it again (R8).
         collected = [(segment_id, position) for segment_id, adds in known.adds.items() for position in adds]
-        self.id_index.delete_entries(transaction, collected + known.damaged_adds)
         collected_positions = [position for _, position in collected]
+        if is_buffered:
+            self.id_index.defer_deletions(transaction, collected_positions)
+        self.id_index.delete_entries(transaction, known.damaged_adds + ([] if is_buffered else collected))
         rows.write_gaps(transaction, collected_positions)
         self._announce_rewrite(transaction, collected_positions)
         # The size of a damaged add is unknown, so `live_bytes` stays too high.

@@ -2,7 +2,8 @@
 
 IDs are random, so each entry of a large batch would rewrite another page of `id_index`. Such a batch is stored as one
 row of `id_index_buffer` instead, in the transaction of its records, and is searched in memory. `flush_buffer` later
-inserts all buffered entries in key order, which writes each page once.
+inserts all buffered entries in key order, which writes each page once. A large prune is buffered too, and the flush of
+its entries deletes those of its adds. Until then they name gaps, which lookups ignore.
 
 R8: a search covers the table and the buffer, so a pruned ID is refused at every point of a load, and after a crash.
 """
@@ -20,6 +21,8 @@ if TYPE_CHECKING:  # The methods import it on demand, because NumPy adds 0.1 s t
     from replayhub.catalog.sorted_runs import PrefixFilter, SortedRun
 
 FLUSH_SLICE_SIZE = 8192
+FLUSH_SLICE_PAGE_COUNT = 256
+ENTRIES_PER_PAGE = 200
 DELETED_ROWS_PER_COMMIT = 16
 
 _SCHEMA = """
@@ -28,6 +31,11 @@ CREATE TABLE IF NOT EXISTS id_index_buffer (number INTEGER PRIMARY KEY, entries 
 CREATE TABLE IF NOT EXISTS id_index_deletions (position INTEGER PRIMARY KEY);
 """
 _SEARCH_QUERY = "SELECT key, position FROM json_each(?) CROSS JOIN id_index ON prefix = value"
+# R8: only an add's position is in `id_index_deletions`. One that has a record again has been restored, and indexed anew.
+_DELETE_COLLECTED = """
+DELETE FROM id_index WHERE prefix IN (SELECT value FROM json_each(?)) AND +position IN id_index_deletions
+AND NOT EXISTS (SELECT 1 FROM records WHERE position = id_index.position)
+"""
 
 
 class IdIndex:
@@ -143,17 +151,27 @@ class IdIndex:
         rows = zip(get_prefixes(segment_id for segment_id, _ in entries), positions, strict=True)
         transaction.execute_many("DELETE FROM id_index WHERE prefix = ? AND position = ?", sorted(rows))
         if self._may_have_buffer:
-            sql = "INSERT OR IGNORE INTO id_index_deletions SELECT value FROM json_each(?)"
-            transaction.execute(sql, encode_list(positions))
+            self.defer_deletions(transaction, positions)
 
-    async def flush_buffer(self) -> None:
-        """Move the buffered entries to `id_index`, in at most half of the database's time. It can be repeated."""
+    def defer_deletions(self, transaction: Transaction, positions: Iterable[int]) -> None:
+        """Void the buffered entries of `positions`. Those in `id_index` go with the flush of their prune's entries."""
+        transaction.execute(
+            "INSERT OR IGNORE INTO id_index_deletions SELECT value FROM json_each(?)", encode_list(positions)
+        )
+
+    async def flush_buffer(self, total_count: int = 1) -> None:
+        """Move the buffered entries to `id_index`, in at most half of the database's time. It can be repeated.
+
+        `total_count` estimates the entries of the whole index, and so the pages that a slice of the buffer rewrites.
+        """
         if not self.buffered_count:
             return
         from replayhub.catalog.sorted_runs import iterate_slices
 
         self._flushing_runs, self._runs, last_number = self._flushing_runs + self._runs, [], self._loaded_number
-        for run in iterate_slices(self._flushing_runs, PREFIXES, FLUSH_SLICE_SIZE):
+        entries_per_page = max(1, ENTRIES_PER_PAGE * self.buffered_count // max(1, total_count))
+        slice_size = min(FLUSH_SLICE_SIZE, FLUSH_SLICE_PAGE_COUNT * entries_per_page)
+        for run in iterate_slices(self._flushing_runs, PREFIXES, slice_size):
             start_time = get_time()
             await self._database.write(functools.partial(_insert_slice, run))
             await asyncio.sleep(get_time() - start_time)
@@ -183,6 +201,7 @@ def _omit_deleted(reader: Reader, entries: list[tuple[int, int]]) -> list[tuple[
 def _insert_slice(run: "SortedRun", transaction: Transaction) -> None:
     prefixes, positions = run.prefixes.tolist(), run.positions.tolist()
     if transaction.query("SELECT 1 FROM id_index_deletions LIMIT 1"):
+        transaction.execute(_DELETE_COLLECTED, encode_list(prefixes))
         sql = "INSERT OR IGNORE INTO id_index SELECT ?1, ?2 WHERE ?2 NOT IN id_index_deletions"
         transaction.execute_many(sql, zip(prefixes, positions, strict=True))
     else:

@@ -63,11 +63,15 @@ class PrunePreview(msgspec.Struct):
 
 
 class SegmentIdSet:
-    """A set in a temporary database, which SQLite moves to disk once it outgrows the page cache."""
+    """A set in a temporary database, which SQLite moves to disk once it outgrows the page cache.
 
-    def __init__(self, segment_ids: Iterable[str] = ()) -> None:
+    It iterates in the order of the IDs, or with `keeps_order` in that of their insertion.
+    """
+
+    def __init__(self, segment_ids: Iterable[str] = (), *, keeps_order: bool = False) -> None:
+        self._order_column = "rowid" if keeps_order else "id"
         self._database = apsw.Connection("")
-        self._database.execute("CREATE TABLE ids (id TEXT PRIMARY KEY) WITHOUT ROWID; BEGIN")
+        self._database.execute("CREATE TABLE ids (id TEXT PRIMARY KEY); BEGIN")
         for segment_id in segment_ids:
             self.add_id(segment_id)
 
@@ -80,7 +84,8 @@ class SegmentIdSet:
         return bool(self._database.changes())
 
     def iterate_batches(self) -> Iterator[list[str]]:
-        segment_ids = (cast("str", row[0]) for row in self._database.execute("SELECT id FROM ids"))
+        rows = self._database.execute(f"SELECT id FROM ids ORDER BY {self._order_column}")
+        segment_ids = (cast("str", row[0]) for row in rows)
         while batch := list(itertools.islice(segment_ids, MAX_BATCH_ID_COUNT)):
             yield batch
 
@@ -92,7 +97,7 @@ class PrunePlan:
         self.preview = PrunePreview()
         self._hub = hub
         self._show_progress = show_progress
-        self._segment_ids = SegmentIdSet()
+        self._segment_ids = SegmentIdSet(keeps_order=True)  # A listing follows the pages of the records.
 
     def __contains__(self, segment_id: object) -> bool:
         return isinstance(segment_id, str) and segment_id in self._segment_ids

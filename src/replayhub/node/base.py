@@ -125,7 +125,7 @@ class Node(abc.ABC):
                 self.start_task(repeat_forever(self.cache.delete_discarded))
                 self.start_task(repeat_forever(self.cache.release_disk_space, FREE_SPACE_CHECK_INTERVAL_SECONDS))
                 self.start_task(repeat_forever(self._prune_cleanup.delete_quarantined))
-                self.start_task(repeat_forever(lambda: complete_bulk_load(self.catalog.id_index, self.links)))
+                self.start_task(repeat_forever(lambda: complete_bulk_load(self.catalog, self.links)))
                 self.start_task(repeat_forever(self.group_index.index_ahead))
                 self.start_task(repeat_forever(self.auditor.run_pass))
                 self.start_task(repeat_forever(self.auditor.repair_damaged_rows, ROW_REPAIR_INTERVAL_SECONDS))
