@@ -22,6 +22,7 @@ from benchmarks.scale import (
     prune,
     restart,
     storm,
+    verify,
 )
 from benchmarks.scale.network import Scale, VerificationError
 
@@ -43,6 +44,7 @@ SCENARIOS = {
     "growth": growth.run_scenario,
     "agent": agent.run_scenario,
     "payloads": payloads.run_scenario,
+    "verify": verify.run_scenario,
     "rebuild": payloads.run_rebuild_scenario,
     "rebuild-large": payloads.run_large_rebuild_scenario,
     "prune-latency": prune.run_latency_scenario,
