@@ -31,7 +31,7 @@ CREATE TABLE IF NOT EXISTS id_index_buffer (number INTEGER PRIMARY KEY, entries 
 CREATE TABLE IF NOT EXISTS id_index_deletions (position INTEGER PRIMARY KEY);
 """
 _SEARCH_QUERY = "SELECT key, position FROM json_each(?) CROSS JOIN id_index ON prefix = value"
-# R8: only an add's position is in `id_index_deletions`. One that has a record again has been restored, and indexed anew.
+# R8: only an add's position is in `id_index_deletions`. One that has a record again was restored and indexed anew.
 _DELETE_COLLECTED = """
 DELETE FROM id_index WHERE prefix IN (SELECT value FROM json_each(?)) AND +position IN id_index_deletions
 AND NOT EXISTS (SELECT 1 FROM records WHERE position = id_index.position)
