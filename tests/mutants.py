@@ -167,6 +167,14 @@ MUTANTS = {
         "test_safety_rules.py::test_hub_with_an_old_disk_lists_nothing_until_it_has_synced_with_every_member[empty]",
         "P3: the listing",
     ),
+    "Q3-records": Mutant(
+        "A hub is complete with the vector of a hub that it cannot dial, before it has those records",
+        "hub/catalog/catch_up.py",
+        " and covers(self._catalog.vector.heads, heads)",
+        "",
+        "test_hub_catch_up.py::test_answer_of_an_undialled_hub_counts_only_with_its_records",
+        "DID NOT RAISE",
+    ),
     "R12-majority": Mutant(
         "A hub recovers from a majority instead of from every member",
         "hub/recovery/readiness.py",
@@ -326,6 +334,22 @@ MUTANTS = {
         "has_quorum(_list_possible_members(settings), states, purpose) for",
         "test_quorum.py::test_removal_of_a_lost_majority_restores_the_quorum",
         "assert []",
+    ),
+    "Q9-read": Mutant(
+        "A complete read restores no vote on cap prunes",
+        "hub/quorum/quorum_sync.py",
+        'needs_vote=purpose == "read"',
+        "needs_vote=False",
+        "test_cap_votes.py::test_hub_regains_its_vote_from_a_complete_read[rollback]",
+        "assert ((2, 1)",
+    ),
+    "Q9-rounds": Mutant(
+        "A vote counts after its process has ended",
+        "hub/retention/paxos.py",
+        "item.incarnation == votes[name].incarnation",
+        "1",
+        "test_cap_votes.py::test_vote_of_a_process_that_has_ended_does_not_count[PrepareCapPrune]",
+        "assert not True",
     ),
 }
 

@@ -6,6 +6,7 @@ import sys
 from tests.quorum_model.counterexamples import ALL_VARIANTS, find_counterexample
 from tests.quorum_model.exhaustive import search_core
 from tests.quorum_model.voters import search_voters
+from tests.quorum_model.votes import search_votes
 from tests.quorum_model.world import search_system
 
 
@@ -14,6 +15,9 @@ def search_design(seed_count):
     for hub_count, restart_count in (3, 4), (4, 2), (5, 2), (6, 1):
         state_count, failure = search_core(hub_count, restart_count)
         yield f"Q1, {hub_count} hubs, {restart_count} restarts, {state_count:,} states", failure
+    for hub_count, restart_count in (3, 3), (4, 1):
+        state_count, failure = search_votes(hub_count, restart_count)
+        yield f"Q9, {hub_count} hubs, {restart_count} restarts, {state_count:,} states", failure
     for hub_count in 2, 3, 4, 5, 6, 24:
         count = seed_count if hub_count <= 6 else max(1, seed_count // 20)
         yield f"Q1 to Q7, {hub_count} hubs, {count:,} seeds", search_system([hub_count], count)[1]

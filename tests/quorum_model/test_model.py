@@ -10,6 +10,7 @@ from tests.quorum_model.exhaustive import search_core
 from tests.quorum_model.rules import EMPTY, READY, ROLLED_BACK, STARTING, VARIANTS, get_quorum_size, is_read_complete
 from tests.quorum_model.state import AbortedError, ViolationError, select_records
 from tests.quorum_model.voters import SCRIPTED_VOTER_RULES, Hub, VoterWorld, search_voters
+from tests.quorum_model.votes import VOTE_RULES, search_votes
 from tests.quorum_model.world import search_system
 
 
@@ -35,6 +36,11 @@ def test_sampled_voter_changes_lose_no_confirmed_record():
 def test_variant_has_a_counterexample(variant):
     message, _ = find_counterexample(variant)
     assert variant not in VARIANTS or message.startswith(tuple(VARIANTS[variant][1].split("|")))
+
+
+@pytest.mark.parametrize("removed_rule", [None, *VOTE_RULES])
+def test_cap_prune_register_chooses_two_values_only_without_a_rule(removed_rule):
+    assert (search_votes(3, 1, removed_rule)[1] is None) == (removed_rule is None)
 
 
 def create_voter_world(variant, hub_count, voter_names):

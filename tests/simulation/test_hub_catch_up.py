@@ -77,9 +77,9 @@ def test_answer_of_an_undialled_hub_counts_only_with_its_records(world):
     world.run_coroutine(world.wait_until(lambda: middle_hub.node))
     with mock.patch.object(middle_hub.node.catalog, "merge_runs", lambda *_arguments, **_options: asyncio.sleep(0.1)):
         roll_back_hub(world, restored_hub)
-        inquiries = {item.hub_name: item for item in middle_hub.node.catch_up.inquiries}
-        assert informed_hub.name in inquiries[restored_hub.name].answers
         with pytest.raises(UnavailableError, match=informed_hub.name):
             world.call_node(restored_hub, ListSegments())
+        inquiries = {item.hub_name: item for item in middle_hub.node.catch_up.inquiries}
+        assert informed_hub.name in inquiries[restored_hub.name].answers
     world.advance_time(15)
     assert not world.call_node(restored_hub, ListSegments()).segments

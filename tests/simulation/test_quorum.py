@@ -10,7 +10,7 @@ from replayhub.errors import UnavailableError
 from replayhub.hub.quorum.voter_changes import VoterChanges
 from replayhub.node.voter_sets import find_installed_set, list_voter_sets
 from replayhub.transport.messages.admin import RemoveHub
-from replayhub.transport.messages.quorum import ConfirmChanges
+from replayhub.transport.messages.quorum import ConfirmChanges, JoinQuorum
 from replayhub.transport.messages.status import ListSegments
 from tests.harness.caps import add_hub
 from tests.harness.scripted_world import list_segment_ids, run_script
@@ -302,3 +302,18 @@ def test_upgraded_network_needs_all_hubs_once(monkeypatch):
 
     monkeypatch.setattr(VoterChanges, "update_voters", update_voters_after_upgrade)
     run_script(script, hub_count=6, site_count=1)
+
+
+@pytest.mark.parametrize("silent_count", [0, 1, 4])
+def test_sync_asks_a_majority_and_awaits_no_silent_hub(silent_count):
+    async def script(world):
+        hub, messages = world.hubs[0], []
+        nearest_links = sorted(hub.node.links, key=lambda link: link.round_trip_seconds)
+        world.partition_machines([world.machines[link.name] for link in nearest_links[:silent_count]])
+        world.observe_messages(messages.append)
+        start_time = world.loop.time()
+        assert (await hub.process.start_task(hub.node.quorum.run_rounds("confirm"))).is_complete
+        assert world.loop.time() - start_time < 1
+        assert sum(isinstance(message, JoinQuorum) for message in messages) <= 2 * 6
+
+    run_script(script, hub_count=10, site_count=1)

@@ -19,6 +19,7 @@ from replayhub.hub.catalog.conflict_resolution import ConflictResolver
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.catalog.removal_syncs import RemovalSyncs
 from replayhub.hub.membership import changes
+from replayhub.hub.quorum.forwarding import QuorumCaller
 from replayhub.hub.quorum.quorum_sync import QuorumSync
 from replayhub.hub.quorum.site_transfer import SiteTransfer
 from replayhub.hub.quorum.voter_changes import VoterChanges
@@ -39,6 +40,7 @@ from replayhub.hub.replication.unavailable_lists import UnavailableLists
 from replayhub.hub.replication.upload import UploadReceiver
 from replayhub.hub.replication.upload_completion import UploadCompleter
 from replayhub.hub.retention import enforcer
+from replayhub.hub.retention.paxos import PrunePaxos
 from replayhub.hub.routes import HUBS, OPERATORS, SITES, create_routes
 from replayhub.hub.sites.credential_requests import CredentialRequests
 from replayhub.hub.sites.relay_registry import RelayRegistry
@@ -103,7 +105,9 @@ class Hub(Node):
         self.catch_up = CatchUp(
             self.name, self.catalog, self.links, self.disk, self.drain_seal, self.sync.get_reported_removals
         )
-        self.quorum = QuorumSync(self.name, self.catalog, self.links, self.disk)
+        self.quorum = QuorumSync(
+            self.name, self.catalog, self.links, self.disk, QuorumCaller(self.links, self.start_task)
+        )
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.name, self.catalog.settings, self.replicas)
@@ -141,8 +145,15 @@ class Hub(Node):
         self.readiness = Readiness(self, self.scrubber.adopt_all_files, self.report_copier.restore_reports)
         self.removal_syncs = RemovalSyncs(self.catalog, self.links)
         self.output_meter = OutputMeter(self.catalog, environment.get_wall_time)
+        paxos = PrunePaxos(self, self.catch_up, self.quorum, lambda: self.may_list)
         self.retention = enforcer.Retention(
-            self, self.author, self.reports, self.catch_up, options.storage_cap, allow_shrink=options.allow_shrink
+            self,
+            self.author,
+            self.reports,
+            self.catch_up,
+            paxos,
+            options.storage_cap,
+            allow_shrink=options.allow_shrink,
         )
         self.membership = changes.Membership(
             self, self.author, self.replicas, self.sync, self.surveyor, self.catch_up, self.handle_get_status
@@ -254,6 +265,7 @@ class Hub(Node):
             disk=self.disk.get_version(),
             is_ready=self.is_ready,
             is_recovering=self.disk.is_recovering,
+            may_list=self.may_list,
             is_unconfirmed=not self.catch_up.is_complete,
             is_salvaging=self.disk.is_recovering and self.readiness.salvage.is_pending,
             is_joining=self.readiness.is_joining(),

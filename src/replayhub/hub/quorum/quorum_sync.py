@@ -5,6 +5,7 @@ that has lost nothing since, so the batch is *confirmed*. Anti-entropy moves the
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import NamedTuple
 
 from replayhub.catalog.catalog import Catalog
@@ -12,7 +13,8 @@ from replayhub.catalog.records import Kind, get_kind
 from replayhub.catalog.vectors import Heads, covers
 from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
-from replayhub.hub.quorum.forwarding import collect_answers, relay_request
+from replayhub.hub.quorum.forwarding import QuorumCaller, relay_request
+from replayhub.hub.quorum.vote_register import VoteRegister
 from replayhub.node.disk_identity import DiskIdentity
 from replayhub.node.links import HubLinks
 from replayhub.node.voter_sets import Purpose, find_installed_set, is_sync_complete
@@ -36,7 +38,9 @@ def _omit_adds(heads: Heads) -> Heads:
 
 
 class QuorumSync:
-    def __init__(self, name: str, catalog: Catalog, links: HubLinks, disk: DiskIdentity) -> None:
+    def __init__(self, name: str, catalog: Catalog, links: HubLinks, disk: DiskIdentity, caller: QuorumCaller) -> None:
+        self.votes = VoteRegister(catalog.database)
+        self._caller = caller
         self._name = name
         self._catalog = catalog
         self._links = links
@@ -69,10 +73,21 @@ class QuorumSync:
         catalog, own_state = self._catalog, self._get_state()
         initial_set = find_installed_set(catalog.settings)
         batch_heads = {} if purpose == "read" else _omit_adds(catalog.vector.heads)
-        first = await self._collect_answers(JoinQuorum(batch_heads), {link.name for link in self._links})
-        second = await self._collect_answers(JoinQuorum({}), set(first))
+
+        def get_states(answers: dict[str, QuorumAnswer]) -> dict[str, VoterState]:
+            return {name: answer.state for name, answer in answers.items()} | {self._name: own_state}
+
+        def is_sufficient(answers: dict[str, QuorumAnswer]) -> bool:
+            """A transfer awaits every hub, because its proposer also needs a quorum of the voters that it proposes."""
+            return purpose != "transfer" and is_sync_complete(
+                catalog.settings, initial_set, get_states(answers), purpose
+            )
+
+        first = await self._collect_answers(JoinQuorum(batch_heads), {link.name for link in self._links}, is_sufficient)
+        second = await self._collect_answers(JoinQuorum({}, needs_vote=purpose == "read"), set(first), is_sufficient)
         answers = {name: item for name, item in second.items() if item.incarnation == first[name].incarnation}
-        states = {name: answer.state for name, answer in answers.items()} | {self._name: own_state}
+        states = get_states(answers)
+        await self.votes.adopt_votes(item.vote for item in answers.values() if item.vote)
         vectors = [item.heads if purpose == "read" else _omit_adds(item.heads) for item in answers.values()]
         has_merged = await catalog.changed.wait_until(
             lambda: all(covers(catalog.vector.heads, heads) for heads in vectors), MERGE_TIMEOUT_SECONDS
@@ -80,9 +95,11 @@ class QuorumSync:
         knows_voters = has_merged and not catalog.has_damaged_settings
         return SyncOutcome(knows_voters and is_sync_complete(catalog.settings, initial_set, states, purpose), states)
 
-    async def _collect_answers(self, request: JoinQuorum, names: set[str]) -> dict[str, QuorumAnswer]:
+    async def _collect_answers(
+        self, request: JoinQuorum, names: set[str], is_sufficient: Callable[[dict[str, QuorumAnswer]], bool]
+    ) -> dict[str, QuorumAnswer]:
         links = self._links.list_reachable()  # A hub that is not in `names` may still forward to one that is.
-        return {name: item for name, item in (await collect_answers(links, request, names)).items() if name in names}
+        return await self._caller.collect_quorum(links, request, names, is_sufficient)
 
     async def handle_join(self, _principal: Principal, request: JoinQuorum) -> QuorumAnswer:
         catalog = self._catalog
@@ -90,7 +107,8 @@ class QuorumSync:
             lambda: covers(catalog.vector.heads, request.heads), STORE_TIMEOUT_SECONDS
         ):
             raise UnavailableError(f"Hub {self._name} has yet to store the records of the quorum sync.")
-        answer = QuorumAnswer(self._disk.get_version().incarnation, self._get_state(), dict(catalog.vector.heads))
+        vote = self.votes.get_vote() if request.needs_vote else None
+        answer = QuorumAnswer(self._disk.get_version().incarnation, self._get_state(), dict(catalog.vector.heads), vote)
         return await relay_request(self._links, request, answer)
 
     async def handle_confirm(self, _principal: Principal, _request: ConfirmChanges) -> list[str]:

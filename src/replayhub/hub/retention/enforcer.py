@@ -42,6 +42,7 @@ class Retention:
         author: RecordWriter,
         reports: SiteReports,
         catch_up: CatchUp,
+        paxos: PrunePaxos,
         storage_cap: int | None,
         *,
         allow_shrink: bool,
@@ -53,7 +54,7 @@ class Retention:
         self._index = UsageIndex(node.catalog)
         cap = StorageCap(name=node.name, cap_bytes=storage_cap, allow_shrink=allow_shrink)
         self.caps = CapPublisher(node, author, self._index, cap, catch_up)
-        self.quorum = PrunePaxos(node, catch_up)
+        self.quorum = paxos
         self._counters = RetentionStatus()
         self._own_vector_hash: str | None = None  # After this hub's latest prune, while an excess remains.
 
@@ -72,11 +73,12 @@ class Retention:
         )
 
     async def enforce_cap(self) -> None:
-        if not self._node.is_ready:
+        if self._node.is_ready:
+            await self.caps.record_met_peers()
+            await self.caps.publish_own_cap()
+            await self.caps.update_limit()
+        elif not self.quorum.may_vote():
             return  # Its catalog may lack prunes that have already removed the excess.
-        await self.caps.record_met_peers()
-        await self.caps.publish_own_cap()
-        await self.caps.update_limit()
         if not await self._has_excess():
             self._own_vector_hash = None
             if self.caps.is_published() and not capacity.find_adoptable_caps(self._catalog.settings):
@@ -88,10 +90,11 @@ class Retention:
             await asyncio.sleep(self._node.environment.random.uniform(0, MAX_BACKOFF_SECONDS))
 
     async def handle_accept_prune(self, _principal: Principal, request: AcceptCapPrune) -> CapPruneConfirmation:
-        self._node.check_ready()
+        self.quorum.check_may_vote()
         learned = await self._get_learned_positions()
         victims = await self._accept_proposal(request)
-        confirmation = CapPruneConfirmation([add.id for add in victims], self._list_unlearned(victims, learned))
+        unlearned_ids, incarnation = self._list_unlearned(victims, learned), self._node.disk.get_version().incarnation
+        confirmation = CapPruneConfirmation([add.id for add in victims], unlearned_ids, incarnation)
         return await relay_request(self._node.links, request, confirmation)
 
     async def _has_excess(self) -> bool:
@@ -128,16 +131,17 @@ class Retention:
         learned = await self._get_learned_positions()
         if (proposal := await self._create_proposal(learned)) is None:
             return False
-        answers = await self.quorum.collect_majority(proposal, lambda answer: bool(answer.ids))
-        if not answers:
+        votes = await self.quorum.collect_majority(proposal, lambda answer: bool(answer.ids))
+        if not (votes and await self._accept_proposal(proposal) and await self.quorum.confirm_processes(votes)):
             return False
+        answers = votes.values()
         confirmed_ids = set.intersection(*(set(answer.ids) for answer in answers))
-        victims = list(itertools.takewhile(lambda add: add.id in confirmed_ids, await self._accept_proposal(proposal)))
+        victims = list(itertools.takewhile(lambda add: add.id in confirmed_ids, await self._check_proposal(proposal)))
         if victims:
             unlearned_ids = set(self._list_unlearned(victims, learned)).union(*(item.unlearned_ids for item in answers))
             # First, because the record may take effect after a timeout or a crash.
             self._report_prune(victims, [add for add in victims if add.id in unlearned_ids])
-            # R10: a majority of ready hubs has applied the same prunes, and stored these segments as the next victims.
+            # R10: a majority of the hubs has applied the same prunes, and stored these segments as the next victims.
             # Each summed its own checksummed records, and found them above a limit that has consent.
             await self._author.publish_prunes([add.id for add in victims], self._node.name, "storage cap")
             self._own_vector_hash = self._hash_prune_vector()
@@ -168,7 +172,7 @@ class Retention:
     async def _check_proposal(self, proposal: AcceptCapPrune) -> list[Add]:
         """Return the first segments of `proposal`, as many as remove the excess of this hub's catalog."""
         async with self._index.hold_current() as totals:
-            if proposal.prune_vector_hash != self._hash_prune_vector() or not self._node.is_ready:
+            if proposal.prune_vector_hash != self._hash_prune_vector() or not self.quorum.may_vote():
                 return []
             victims, excess_bytes = [], self._compute_excess(totals)
             live = self._catalog.look_up(proposal.ids).adds

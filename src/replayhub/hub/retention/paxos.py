@@ -2,30 +2,41 @@
 
 The list of victims is one Paxos register. A cap prune is always a prefix of a list that a majority has stored, and the
 list is replaced only once it is pruned. A hub that repeats a prune of which it has not heard thus selects the same IDs.
+
+Q9: each phase ends with a second round at the same processes, which makes its votes confirmed data (Q1). A hub votes
+after a complete read, in which it adopts them. So a rollback or an empty disk undoes no vote that a proposer counted.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
+from typing import TypeVar
 
-from replayhub.catalog.database import Transaction
-from replayhub.concurrency import Signal, get_time
+import msgspec
+
+from replayhub.concurrency import get_time
 from replayhub.errors import UnavailableError
 from replayhub.hub.catalog.catch_up import CatchUp
-from replayhub.hub.quorum.forwarding import RELAY_PROBE_INTERVAL_SECONDS, Answer, collect_answers, relay_request
+from replayhub.hub.quorum.forwarding import RELAY_PROBE_INTERVAL_SECONDS, QuorumCaller, collect_answers, relay_request
+from replayhub.hub.quorum.quorum_sync import QuorumSync
 from replayhub.hub.retention.capacity import get_current_caps
 from replayhub.node.base import Node
 from replayhub.node.links import HubLink
+from replayhub.node.voter_sets import SMALL_VOTER_COUNT
 from replayhub.transport.messages.base import Request
-from replayhub.transport.messages.retention import Ballot, CapPruneVote, PrepareCapPrune
+from replayhub.transport.messages.retention import Ballot, CapPruneConfirmation, CapPruneVote, PrepareCapPrune
 from replayhub.transport.service import Principal
 
-_VOTE_KEY = "cap_prune_vote"
+Vote = TypeVar("Vote", CapPruneVote, CapPruneConfirmation)
+
 _PROBE_BALLOT = (0, 0)  # It supersedes no ballot.
 
 
 class PrunePaxos:
-    def __init__(self, node: Node, catch_up: CatchUp) -> None:
+    def __init__(self, node: Node, catch_up: CatchUp, quorum: QuorumSync, may_list: Callable[[], bool]) -> None:
         self._node = node
         self._catch_up = catch_up
+        self._quorum = quorum
+        self._may_list = may_list
+        self._caller = QuorumCaller(node.links, node.start_task)
         self._highest_round = 0
         self._indirect_names: set[str] = set()  # The voters that answered the latest probe through other hubs.
         self._next_relay_time = 0.0
@@ -51,47 +62,49 @@ class PrunePaxos:
     def list_ready_peers(self) -> list[HubLink]:
         """Return the other voters that answer. The voters are the active hubs, except those that have yet to start."""
         caps, links = get_current_caps(self._node.catalog.settings), self._node.links.list_reachable()
-        return [link for link in links if caps[link.name] != 0 and link.state and link.state.is_ready]
+        return [
+            link
+            for link in links
+            if caps[link.name] != 0 and link.state and (link.state.is_ready or link.state.may_list)
+        ]
 
     def can_propose(self) -> bool:
         is_voter = get_current_caps(self._node.catalog.settings)[self._node.name] != 0
-        return is_voter and self._may_vote() and len(self._list_voter_names()) >= self._count_required_peers()
+        return is_voter and self.may_vote() and len(self._list_voter_names()) >= self._count_required_peers()
 
-    def _may_vote(self) -> bool:
-        """R11: a rolled-back hub may have forgotten a vote, which the other hubs of that majority can reveal.
+    def may_vote(self) -> bool:
+        """Q9. Without a complete read, a hub that has caught up with every voter has the prunes of its lost votes.
 
-        One voter may be silent, or a dead hub would stop the prunes and thus saving. A majority of four or more
-        voters has two other hubs, so one of them has answered.
+        Of two or three voters, one may be silent, or a dead hub and a restart would stop the prunes and saving (EH7).
         """
+        if self._quorum.has_complete_read:
+            return self._may_list()
         caps = get_current_caps(self._node.catalog.settings)
-        return sum(caps[name] != 0 for name in self._catch_up.list_awaited_hubs()) <= 1
+        max_silent_count = int(sum(cap != 0 for cap in caps.values()) <= SMALL_VOTER_COUNT)
+        silent_count = sum(caps[name] != 0 for name in self._catch_up.list_awaited_hubs())
+        return self._node.is_ready and silent_count <= max_silent_count
+
+    def check_may_vote(self) -> None:
+        if not self.may_vote():
+            self._node.check_ready()
+            raise UnavailableError(f"{self._node.name} cannot vote on cap prunes until it has read a majority.")
 
     def _count_required_peers(self) -> int:
         return max(1, sum(cap != 0 for cap in get_current_caps(self._node.catalog.settings).values()) // 2)
 
     async def handle_prepare(self, _principal: Principal, request: PrepareCapPrune) -> CapPruneVote:
-        self._node.check_ready()  # R12: by the end of a recovery, it has the prunes of any vote that it has forgotten.
-        return await relay_request(self._node.links, request, await self.store_vote(request.ballot))
+        self.check_may_vote()
+        vote = CapPruneVote() if request.ballot == _PROBE_BALLOT else await self.store_vote(request.ballot)
+        vote = msgspec.structs.replace(vote, incarnation=self._node.disk.get_version().incarnation)
+        return await relay_request(self._node.links, request, vote)
 
     async def store_vote(self, ballot: Ballot, victim_ids: list[str] | None = None) -> CapPruneVote:
-        """Promise `ballot` and accept any `victim_ids`, unless a higher ballot is promised. Return the durable vote."""
-        if ballot != _PROBE_BALLOT and not self._may_vote():
-            raise UnavailableError(f"{self._node.name} cannot vote before it has caught up with more hubs.")
-
-        def update_vote(transaction: Transaction) -> CapPruneVote:
-            vote = transaction.get_value(_VOTE_KEY, CapPruneVote) or CapPruneVote()
-            if ballot >= vote.promised_ballot:
-                vote.promised_ballot = ballot
-                if victim_ids is not None:
-                    vote.accepted_ballot, vote.accepted_ids = ballot, victim_ids
-                transaction.set_value(_VOTE_KEY, vote)
-            return vote
-
-        return await self._node.database.write(update_vote)
+        self.check_may_vote()
+        return await self._quorum.votes.cast_vote(ballot, victim_ids)
 
     async def prepare_ballot(self) -> tuple[Ballot, list[str]] | None:
         """Return a ballot that a majority has promised, and the latest victims that any of those hubs has accepted."""
-        stored = self._node.database.get_value(_VOTE_KEY, CapPruneVote) or CapPruneVote()
+        stored = self._quorum.votes.get_vote()
         ballot = max(self._highest_round, stored.promised_ballot[0]) + 1, self._node.environment.create_nonce()
 
         def is_promised(vote: CapPruneVote) -> bool:
@@ -101,21 +114,27 @@ class PrunePaxos:
         votes = await self.collect_majority(PrepareCapPrune(ballot), is_promised)
         if not votes or not is_promised(own_vote := await self.store_vote(ballot)):
             return None
-        return ballot, max([own_vote, *votes], key=lambda vote: vote.accepted_ballot).accepted_ids
+        if not await self.confirm_processes(votes):
+            return None
+        return ballot, max([own_vote, *votes.values()], key=lambda vote: vote.accepted_ballot).accepted_ids
 
-    async def collect_majority(self, request: Request[Answer], is_approval: Callable[[Answer], bool]) -> list[Answer]:
+    async def collect_majority(self, request: Request[Vote], is_approval: Callable[[Vote], bool]) -> dict[str, Vote]:
         """Return the first approvals that form a majority with this hub, or none. A slow minority delays nothing."""
-        approvals: dict[str, Answer] = {}  # R10: by name, because several hubs may relay one voter's answer.
-        pending, required_count, answered = self.list_ready_peers(), self._count_required_peers(), Signal()
-        relay_names = self._list_voter_names() - {link.name for link in pending}
+        required_count = self._count_required_peers()
 
-        async def call_peer(link: HubLink) -> None:
-            answers = await collect_answers([link], request, relay_names)
-            approvals.update({name: answer for name, answer in answers.items() if is_approval(answer)})
-            pending.remove(link)
-            answered.notify()
+        def has_majority(answers: dict[str, Vote]) -> bool:
+            return sum(map(is_approval, answers.values())) >= required_count
 
-        for link in list(pending):
-            self._node.start_task(call_peer(link))
-        await answered.wait_until(lambda: len(approvals) >= required_count or not pending)
-        return list(approvals.values()) if len(approvals) >= required_count else []
+        links, names = self.list_ready_peers(), self._list_voter_names()
+        answers = await self._caller.collect_quorum(links, request, names, has_majority)
+        return {name: item for name, item in answers.items() if is_approval(item)} if has_majority(answers) else {}
+
+    async def confirm_processes(self, votes: Mapping[str, CapPruneVote | CapPruneConfirmation]) -> bool:
+        """Return whether a majority of the processes that cast `votes` still runs. Call it after the own vote."""
+
+        def has_majority(answers: dict[str, CapPruneVote]) -> bool:
+            same_count = sum(item.incarnation == votes[name].incarnation for name, item in answers.items())
+            return same_count >= self._count_required_peers()
+
+        links, request = self.list_ready_peers(), PrepareCapPrune(_PROBE_BALLOT)
+        return has_majority(await self._caller.collect_quorum(links, request, votes.keys(), has_majority))

@@ -10,6 +10,7 @@ from replayhub.catalog.vectors import Heads
 from replayhub.names import Name
 from replayhub.transport.messages.base import Count, Empty, Names, Request
 from replayhub.transport.messages.replication import ReportCopy, SiteReport
+from replayhub.transport.messages.retention import CapPruneVote
 from replayhub.transport.messages.sync import DiskVersion, HubState, VoterState
 
 MAX_EPOCH_COUNT = 32  # Hubs and sites keep only the highest epochs of a site.
@@ -19,6 +20,7 @@ class QuorumAnswer(msgspec.Struct):
     incarnation: Count
     state: VoterState
     heads: Heads  # Of the records in effect.
+    vote: CapPruneVote | None = None  # For `needs_vote`.
     relayed_answers: dict[str, "QuorumAnswer"] = {}
 
 
@@ -26,6 +28,7 @@ class JoinQuorum(Request[QuorumAnswer]):
     """Succeeds once the hub has committed the records up to `heads`, which anti-entropy brings."""
 
     heads: Heads
+    needs_vote: bool = False
     relay_names: Names = []
 
 

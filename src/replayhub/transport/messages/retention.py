@@ -27,6 +27,7 @@ class CapPruneVote(msgspec.Struct):
     promised_ballot: Ballot = (0, 0)
     accepted_ballot: Ballot = (0, 0)
     accepted_ids: SegmentIds = []
+    incarnation: Count = 0  # Of the process that answers. It is not stored.
     relayed_answers: dict[str, "CapPruneVote"] = {}
 
 
@@ -40,6 +41,7 @@ class PrepareCapPrune(Request[CapPruneVote]):
 class CapPruneConfirmation(msgspec.Struct):
     ids: list[str]
     unlearned_ids: list[str]  # Those of `ids` that the hub does not know every active agent to have committed.
+    incarnation: Count
     relayed_answers: dict[str, "CapPruneConfirmation"] = {}
 
 

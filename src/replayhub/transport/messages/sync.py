@@ -41,6 +41,7 @@ class HubState(msgspec.Struct, frozen=True):
     is_accepting: bool  # It has space for replicas, and is not leaving.
     has_peer: bool
     is_recovering: bool = False
+    may_list: bool = False  # Q3: it serves clients, even if it `is_recovering`.
     is_drained: bool = False  # R13: it holds no replica, and two remaining members hold all its records.
     time: Timestamp | None = None  # By its own clock.
     unavailable_count: Count = 0  # The length of its `ListUnavailableSegments`.
