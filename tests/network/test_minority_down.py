@@ -12,6 +12,7 @@ def test_rebuilt_hub_lists_with_a_majority_and_changes_without_one_are_not_confi
     network.hubs[3].kill()
     options = "--hub", "hub-1", "--reason", "test"
     network.run_admin_cli("prune", first_id, "--yes", *options)
+    assert "not confirmed" not in network.run_admin_cli("site", "add", "site-8", *options).stderr
 
     network.hubs[2].wipe_data()
     network.hubs[2].start("--rebuild")
@@ -26,6 +27,7 @@ def test_rebuilt_hub_lists_with_a_majority_and_changes_without_one_are_not_confi
         assert "hub-3, hub-4" in result.stderr
     assert network.hubs[1].list_segment_ids() == [kept_id]
     assert not is_token_accepted(network.hubs[1], read_token(network.sites[0]))
+    assert "in effect, not confirmed" in network.run_admin_cli("site", "add", "site-9", *options).stderr
     result = network.run_admin_cli("hub", "add", "hub-5", "--address", network.allocate_address(), expected_exit_code=1)
     assert "hub-5 is now a member" in result.stdout
     assert "in effect, not confirmed" in result.stderr

@@ -12,7 +12,7 @@ from replayhub.cli.options import ADDRESS, REQUEST_TIMEOUT_SECONDS
 from replayhub.cli.output import format_json, format_table, format_timestamp, print_result, require_confirmation
 from replayhub.cli.process_exit import skip_finalization
 from replayhub.cli.serve import create_serve_command
-from replayhub.client.confirmation import confirm_changes
+from replayhub.client.confirmation import attempt_confirmation, confirm_changes
 from replayhub.client.network import NetworkClient
 from replayhub.client.ordered_changes import send_ordered_change
 from replayhub.deployment.inventory import SiteEntry, derive_listen_address
@@ -84,8 +84,10 @@ def _create_invite_command(command_name: str, description: str) -> click.Command
         if relay_address:
             listen = derive_listen_address(relay_address)
             click.echo(f'The site relays only if its site.toml has: relay_listen = "{listen}"', err=True)
-        if is_reissue:  # An addition withdraws nothing.
+        if is_reissue:
             confirm_changes(hub)
+        elif message := attempt_confirmation(hub):  # An addition withdraws nothing, so it succeeds either way.
+            click.echo(message, err=True)
 
     return (
         options.yes_option(_keep_cursors_option(_no_relay_option(print_join_code))) if is_reissue else print_join_code
