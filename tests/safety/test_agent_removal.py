@@ -37,3 +37,15 @@ def test_removal_fences_the_process_and_keeps_what_was_handed(start_network):
     (new_id,) = publish_saved(writer)
     segments = pull_segments(network.open_agent("reader"), 2)
     assert {segment.id: segment.redelivered for segment in segments} == {handed_id: True, new_id: False}
+
+
+def test_removal_and_token_replacement_say_whether_they_are_confirmed(start_network):
+    network = start_network(2, 1)
+    options = "--kit", network.get_agent_kit(), "--yes"
+    network.open_agent("first")
+    network.open_agent("second")
+    assert json.loads(run_cli("agent", "remove", "first", *options, "--json").stdout)["is_confirmed"]
+    assert json.loads(run_cli("kit", "reissue", *options, "--json").stdout)["is_confirmed"]
+    network.hubs[1].kill()
+    assert "in effect, not confirmed" in run_cli("agent", "remove", "second", *options).stdout
+    assert "in effect, not confirmed" in run_cli("kit", "reissue", *options).stdout

@@ -5,7 +5,9 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
+from replayhub.node.voter_sets import find_installed_set
 from replayhub.transport.messages.admin import RemoveHub
+from replayhub.transport.messages.quorum import Epoch, SyncSiteState
 from replayhub.transport.messages.replication import CopySiteReport, GetSiteReport
 from replayhub.transport.messages.safety import DiscardOutbox
 from tests.harness import create_arrays
@@ -87,6 +89,24 @@ def test_discard_outlasts_the_drains_of_both_hubs_that_store_it(world, monkeypat
         drain_hub(world, hub)
     world.advance_time(10)
     assert all(get_report(world, hub).discards for hub in world.hubs)
+
+
+@pytest.mark.parametrize("world", [5], indirect=True)
+def test_new_voters_hold_the_reports_and_epochs_that_the_old_ones_confirmed(world, monkeypatch):
+    site_name, epoch = world.site.name, Epoch(100, 1)
+    discard_without_hubs(world, monkeypatch, world.hubs[3:])
+    for hub in world.hubs:
+        monkeypatch.setattr(hub.node.report_copier, "copy_reports", AsyncMock(return_value=True))
+    for hub in world.hubs[:3]:
+        world.call_node(hub, SyncSiteState(site_name, new_epochs=[epoch]), site_name)
+    world.destroy_machine(dead_hub := world.hubs[2])
+    world.remove_hub(dead_hub)
+    world.run_coroutine(
+        world.wait_until(lambda: len(find_installed_set(world.hubs[0].node.catalog.settings).hub_names) == 4)
+    )
+    for hub in world.hubs:
+        assert get_report(world, hub).discards
+        assert epoch in world.call_node(hub, SyncSiteState(site_name), site_name).epochs
 
 
 @pytest.mark.parametrize("world", [4], indirect=True)

@@ -162,6 +162,36 @@ def test_site_sends_each_report_to_a_majority_and_every_hub_stores_it():
     run_script(script, hub_count=8, site_count=1)
 
 
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("hub_count", [2, 3])
+def test_site_of_a_small_network_starts_on_all_hubs_but_one(hub_count, fault):
+    """Only a complete read proves a disk, and one hub of two is none."""
+
+    async def script(world):
+        world.sites[0].take_backup()
+        site, (segment_id,) = world.sites[0], await world.save_segments(1)
+        await stop_hubs(world, world.hubs[-1:])
+        await restart_site(site, fault)
+        assert await pull_flags(world, "a") == {segment_id: hub_count == 2 or fault not in {"crash", "reboot"}}
+        assert not site.node.cursors.is_presuming
+
+    run_script(script, hub_count=hub_count, site_count=1)
+
+
+def test_sealed_site_waits_for_a_third_hub_that_starts_a_little_later():
+    async def script(world):
+        (segment_id,) = await world.save_segments(1)
+        for machine in world.machines.values():
+            machine.crash()
+        for machine in *world.hubs[:2], *world.sites:
+            machine.start()
+        await asyncio.sleep(5)
+        await start_hubs(world)
+        assert await pull_flags(world, "a") == {segment_id: False}
+
+    run_script(script, site_count=1)
+
+
 def test_site_may_not_read_the_state_of_another():
     async def script(world):
         with pytest.raises(PermissionDeniedError):

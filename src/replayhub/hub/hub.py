@@ -61,14 +61,22 @@ from replayhub.store.volume import Chunk
 from replayhub.transfer.events import Direction
 from replayhub.transfer.flow_control import LONG_TARGET_DELAY_SECONDS
 from replayhub.transport.admission import AdmissionPool
-from replayhub.transport.messages import replication, status, sync
+from replayhub.transport.messages import quorum, replication, status, sync
 from replayhub.transport.messages.base import R, Request, Upload, UploadResult
 from replayhub.transport.send_scheduler import SendScheduler
 from replayhub.transport.service import DECODED_READ, Principal, ReadRequest, SegmentSource
 
 STALL_CHECK_INTERVAL_SECONDS = 1.0
 FULL_CATALOG_REASON = "cannot store new records, because the disk of its catalog is full"
-PEER_READS = sync.GetRecords, replication.ReadSmallReplicas, replication.CopySiteReport, replication.ListReportStamps
+GUARDED_PEER_REQUESTS = (
+    quorum.SyncSiteState,
+    quorum.CopySiteEpochs,
+    replication.ForwardSiteReport,
+    sync.GetRecords,
+    replication.ReadSmallReplicas,
+    replication.CopySiteReport,
+    replication.ListReportStamps,
+)
 
 
 @dataclass(frozen=True)
@@ -208,7 +216,7 @@ class Hub(Node):
         return self.authenticator.authenticate(token)
 
     async def handle_request(self, principal: Principal, request: Request[R]) -> R:
-        if isinstance(request, PEER_READS):
+        if isinstance(request, GUARDED_PEER_REQUESTS):
             await self.sync.check_peer_access(principal)
         if isinstance(request, replication.CreateAdd):
             await self.sync.check_peer_access(principal)

@@ -30,8 +30,9 @@ DIAL_TIMEOUT_SECONDS = 0.5
 READ_INTERVAL_SECONDS = 0.25
 COVERAGE_INTERVAL_SECONDS = 0.75
 FIRST_ATTEMPT_TIMEOUT_SECONDS = 2.0
-INCOMPLETE_READ_DELAY_SECONDS = 4.0  # A hub that is starting too may yet spare the agents a presumption.
+INCOMPLETE_READ_DELAY_SECONDS = 7.0  # A hub that is starting too may yet spare the agents a presumption.
 DEPOSIT_TIMEOUT_SECONDS = 1.0
+INCOMPLETE_READ = "too few hubs answer to rule out a start from another copy of its disk"
 
 
 class SiteRecovery:
@@ -108,7 +109,7 @@ class SiteRecovery:
             await asyncio.sleep(READ_INTERVAL_SECONDS * links.get_pacing_factor())
             return
         doubt = self._describe_doubt(read, has_known_loss=has_known_loss)
-        if doubt and not read.is_complete and not self._has_delayed:
+        if doubt == INCOMPLETE_READ and not self._has_delayed:
             self._has_delayed = True
             await links.changed.wait_until(
                 lambda: all(link.is_up and link.state and link.state.report_state == "started" for link in links),
@@ -134,9 +135,13 @@ class SiteRecovery:
     def _describe_doubt(self, read: SiteRead, *, has_known_loss: bool) -> str | None:
         """Q7: return None if the disk provably has every hand-over, or else why it may not."""
         has_run = self._epochs.has_other_process(read.epochs) or self._started_generation is not None
-        if not has_run and not has_known_loss:
-            return None  # Its first start was interrupted, or followed the rules of an earlier release.
-        if not (has_run or read.reports or self.is_registered) and read.is_complete:
+        registration = self._catalog.settings.get(SiteRegistration, self._node.name)
+        is_own_disk = (
+            not registration or registration.disk_generation == self._disk.generation or self._disk.recovery_count
+        )
+        if is_own_disk and not (has_run or has_known_loss):
+            return None  # The disk is new, or has only started by the rules of an earlier release.
+        if not (has_run or read.reports or registration) and read.is_complete:
             return None
         if has_known_loss:
             return "its disk is empty, a copy, or older than a report at the hubs"
@@ -144,7 +149,7 @@ class SiteRecovery:
             return "no seal proves that its disk is current, as after a power loss"
         if not self._epochs.accounts_for(read.epochs):
             return "it has started from another copy of its disk"
-        return None if read.is_complete else "too few hubs answer to rule out a start from another copy of its disk"
+        return None if read.is_complete else INCOMPLETE_READ
 
     async def _seal_disk(self, generation: int) -> None:
         if self._disk.is_recovering:

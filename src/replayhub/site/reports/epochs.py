@@ -50,7 +50,8 @@ class Epochs:
     def propose_next(self, epochs: Collection[Epoch], min_number: int) -> Epoch:
         """Return an epoch above `min_number`, this disk's and `epochs`. A retry repeats it."""
         numbers = [epoch.number for epoch in epochs if epoch != self._proposal]
-        self._proposal = Epoch(max(self.number, min_number, *numbers) + 1, self._incarnation)
+        proposal = Epoch(max(self.number, min_number, *numbers) + 1, self._incarnation)
+        self._proposal = max(proposal, self._proposal or proposal)  # A later read may lack an unconfirmed epoch.
         return self._proposal
 
     async def store_epochs(self, epochs: Collection[Epoch]) -> None:
