@@ -44,7 +44,8 @@ def test_backlog_is_also_downloaded_from_another_hub(start_network):
     segment_ids = publish_saved(network.open_agent("writer", "site-2"), 16, size_bytes=size_bytes)
     network.wait_until_settled(segment_ids)
     initial_bytes = [sum_metric(hub, "transfer_bytes_total", route="download") for hub in network.hubs]
-    network.throttle_links([site], network.hubs, 500_000)  # For each of up to 16 connections.
+    for hub in network.hubs:
+        network.proxy.limit_total_rate(site.name, hub.name, 5_000_000)
     site.restart()
 
     assert compute_sorted_hashes(pull_segments(reader, len(segment_ids))) == sorted(segment_ids)

@@ -50,7 +50,7 @@ def test_hubs_store_and_send_one_compressed_file(start_network):
         )
         assert len(stored) < wire_bytes < len(data) / 2
         assert not site.list_temporary_files()
-    assert len(stored) <= network.sites[1].get_status().downloaded_bytes < wire_bytes  # A stall can repeat a range.
+    assert len(stored) <= network.sites[1].get_status().downloaded_bytes < wire_bytes  # Exact in the next test.
     hub_statuses = json.loads(network.run_admin_cli("status", "--json").stdout)["hubs"]
     assert {(hub["segment_bytes"], hub["stored_bytes"]) for hub in hub_statuses} == {(len(data), len(stored))}
     assert sum(hub["replica_bytes"] for hub in hub_statuses) == 2 * len(stored)
@@ -58,6 +58,18 @@ def test_hubs_store_and_send_one_compressed_file(start_network):
 
     network.run_admin_cli("prune", segment_id, "--reason", "recalled", "--yes")
     wait_until(lambda: not any(node.find_segment_files(segment_id) for node in network.nodes.values()))
+
+
+def test_site_downloads_exactly_the_stored_file(start_network):
+    """With one reachable hub, no stall of this machine can start a race. The simulator checks it with three."""
+    network = start_network(2, 2, use_proxy=True)
+    site, learner = network.sites[1], network.open_agent("learner", "site-2")
+    network.partition_nodes([site], network.hubs[:1])
+    segment_id, data = save_transitions(network, 20_000_000)
+
+    assert bytes(pull_segments(learner, 1)[0].data) == data
+
+    assert site.get_status().downloaded_bytes == network.hubs[1].get_segment_path(segment_id).stat().st_size
 
 
 def test_plain_http_clients_get_decoded_bytes_and_ranges(shared_network):
@@ -164,7 +176,8 @@ def test_download_restarts_at_a_hub_with_another_stored_file(start_network, othe
         hub.get_segment_path(segment_id).write_bytes(content)
     network.wait_until_listed([segment_id])
     network.throttle_links([site], [first_hub], 600_000)
-    network.partition_nodes([site], [other_hub], one_way=True, silent=True)  # Else its short file may win a race.
+    # Else a stall of this machine starts a race. tests/simulation/test_download_sources.py needs no partition.
+    network.partition_nodes([site], [other_hub], one_way=True, silent=True)
 
     with contextlib.closing(start_request(site.channel, "GET", f"/v1/segments/{segment_id}")) as connection:
         # The shorter file ends before the offset at which the download would resume.

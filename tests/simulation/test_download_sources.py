@@ -35,7 +35,7 @@ async def download_segments(site, segment_count, concurrency):
 
 @run_simulated
 async def test_best_hub_serves_everything_without_a_backlog():
-    site = create_site(100, 1000, 1000)
+    site = create_site(10, 100, 100)
     await download_segments(site, 20, concurrency=2)
     assert [hub.transferred_bytes for hub in site.hubs] == [20 * SIZE, 0, 0]
 
@@ -44,6 +44,7 @@ async def test_best_hub_serves_everything_without_a_backlog():
 async def test_backlog_moves_to_the_fastest_alternative():
     site = create_site(10, 5, 100)
     await download_segments(site, 200, concurrency=3)
+    assert site.hubs[1].transferred_bytes <= SIZE
     assert get_time() == pytest.approx(200 * SIZE / 110e6, rel=0.2)
     assert site.get_transferred_bytes() < 1.01 * 200 * SIZE
 
@@ -75,6 +76,19 @@ async def test_ranges_of_different_stored_files_are_not_combined(other_size):
     await site.download_segment()
     assert site.hubs[1].requests == []
     assert site.hubs[1].transferred_bytes <= SIZE + BLOCK_BYTES
+
+
+@pytest.mark.parametrize("other_size", [SIZE * 2 // 3, SIZE, SIZE + 100_000])
+@run_simulated
+async def test_download_changes_to_another_stored_file_only_when_its_slow_hub_fails(other_size):
+    site = create_site(0.6, 100)
+    site.hubs[0].data, site.hubs[0].etag, site.expected_size = bytes(other_size), "other", other_size
+    download = asyncio.create_task(site.download_segment())
+    await asyncio.sleep(8)
+    assert site.hubs[0].transferred_bytes == site.get_transferred_bytes() > 100_000
+    site.hubs[0].fault = "frozen"
+    await download
+    assert site.hubs[1].requests == []
 
 
 def test_site_diverts_a_recent_segment_to_any_hub_and_an_old_one_only_to_its_homes():

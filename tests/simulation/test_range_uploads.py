@@ -1,14 +1,15 @@
 """Uploads of 40 MB in ranges, to hubs that fail in ways that buffers hide, in simulated time."""
 
 import asyncio
-import contextlib
+import itertools
 
 import pytest
 from msgspec.structs import replace
 
-from replayhub.concurrency import RateLimiter, get_time
-from replayhub.errors import ConflictError, StorageFullError, UnavailableError, UnreachableError
+from replayhub.concurrency import RateLimiter
+from replayhub.errors import StorageFullError, UnavailableError, UnreachableError
 from replayhub.node.placement import Placement
+from replayhub.transfer.flow_control import INITIAL_RANGE_BYTES
 from replayhub.transport.messages.replication import AcquireReplicas
 from tests.harness.coroutines import run_simulated
 from tests.harness.scripted_world import run_script
@@ -22,13 +23,22 @@ from tests.harness.upload_model import SIZE, ModelSite, set_later
 async def test_fault_at_any_stage_costs_one_further_upload(
     fault, disk_buffer_bytes, megabits_per_second, max_added_seconds
 ):
-    for step in range(11):
+    for step in range(26):
         site = ModelSite(megabits_per_second, disk_buffer_bytes=disk_buffer_bytes)
         usual_seconds = await site.time_upload()
         assert usual_seconds == pytest.approx(320 / megabits_per_second + 0.21, abs=0.03)
-        set_later(usual_seconds * step / 10, site.hubs[0], fault=fault)
+        set_later(usual_seconds * step / 25, site.hubs[0], fault=fault)
         assert await site.time_upload() < usual_seconds + max_added_seconds
         assert sum(site.list_upload_counts()[1:]) <= 1
+
+
+@run_simulated
+async def test_congested_hub_is_left_although_its_ranges_end_just_before_their_deadlines():
+    for step in range(60, 76):
+        site = ModelSite()
+        usual_seconds = await site.time_upload()
+        set_later(usual_seconds * step / 200, site.hubs[0], fault="congested")
+        assert await site.time_upload() < usual_seconds + 2
 
 
 @pytest.mark.parametrize("fault", ["frozen", "slow disk", "congested"])
@@ -119,7 +129,7 @@ async def test_three_second_save_at_a_responsive_hub_is_not_hedged(megabits_per_
     await site.time_upload()
     site.megabits_per_second, site.hubs[0].reply_seconds = megabits_per_second, reply_seconds
     assert await site.time_upload() == pytest.approx(3, abs=0.2)
-    assert site.list_upload_counts() == [2, 0, 0, 0, 0, 0]
+    assert site.sent_bytes == 2 * SIZE
 
 
 @run_simulated
@@ -130,7 +140,7 @@ async def test_disks_that_are_always_slow_cause_no_hedge_after_the_first_upload(
     await site.time_upload()
     sent_bytes = site.sent_bytes
     await site.time_upload()
-    assert site.sent_bytes - sent_bytes < 1.05 * SIZE
+    assert site.sent_bytes - sent_bytes == SIZE
 
 
 @pytest.mark.parametrize("megabits_per_second", [2, 4])
@@ -142,9 +152,31 @@ async def test_progressing_upload_on_a_slow_link_ignores_lost_syncs(megabits_per
         standby.is_up = not is_standby_late
         set_later(60, standby, is_up=True)
     set_later(30, site.hubs[0], is_up=False)
-    await site.time_upload()
+    assert await site.time_upload() < 320 / megabits_per_second + 2
     assert site.hubs[0].received_bytes == SIZE
-    assert site.sent_bytes < 1.05 * SIZE
+    assert site.sent_bytes <= SIZE + INITIAL_RANGE_BYTES  # TP1 has the test without this allowance.
+
+
+@run_simulated
+async def test_repeated_silence_on_a_slow_link_causes_one_short_hedge():
+    site = ModelSite(2)  # The first ranges take 6 s, which exceeds the timeout of a first upload.
+    await site.time_upload()
+    assert [len(hub.requests) for hub in site.hubs[1:]] == [1, 0, 0, 0, 0]
+    assert site.sent_bytes <= SIZE + INITIAL_RANGE_BYTES
+
+
+@run_simulated
+async def test_timeout_has_a_minimum_and_grows_after_late_answers():
+    site, overdue_flags = ModelSite(), []
+    await site.time_upload()
+    for hub in site.hubs:
+        hub.latency_seconds = 2.5
+    upload = asyncio.create_task(site.time_upload(SIZE // 2))
+    while not upload.done():
+        await asyncio.sleep(0.1)
+        overdue_flags.append("hub-0" in site.uploader.list_suspects())
+    assert not any(overdue_flags[:4])
+    assert [is_overdue for is_overdue, _ in itertools.groupby(overdue_flags)] == [False, True, False]
 
 
 @pytest.mark.parametrize("size", [10_000, 400_000])
@@ -250,20 +282,51 @@ async def test_small_upload_on_a_slow_link_leaves_a_silent_hub(fault, expected_c
     assert site.list_upload_counts() == expected_counts
 
 
+@pytest.mark.parametrize("stalled_index", [0, 1, 10, -1])
 @run_simulated
-async def test_stalled_connection_to_the_only_hub_times_out():
+async def test_first_upload_gets_a_second_connection_to_the_only_hub(stalled_index):
     async def stall_once(upload, data, timeout_seconds):
-        if upload.start and next(stalls, False):
+        assert upload.slow_hubs is None
+        is_selected = upload.stop == SIZE if stalled_index < 0 else next(indexes) == stalled_index
+        if is_selected and next(stalls, False):
             await asyncio.sleep(timeout_seconds)
             raise UnreachableError("Timeout.")
         return await put_range(upload, data, timeout_seconds)
 
-    site, stalls = ModelSite(hub_count=1), iter([True])
+    site, stalls, indexes = ModelSite(hub_count=1), iter([True]), itertools.count()
     put_range, site.hubs[0].put_range = site.hubs[0].put_range, stall_once
-    with contextlib.suppress(ConflictError):  # The hub's partial upload has expired, so the outbox retries.
-        await site.time_upload()
-    await site.time_upload()
-    assert get_time() <= 90
+    assert await site.time_upload() <= 90
+    assert (site.list_upload_counts(), site.sent_bytes) == ([1], SIZE)
+
+
+@run_simulated
+async def test_first_upload_to_the_only_hub_uses_all_of_a_very_slow_link():
+    site = ModelSite(0.32, hub_count=1)  # 12 MB take 300 s.
+    assert await site.time_upload(12_000_000) <= 301
+    assert site.list_upload_counts() == [1]
+
+
+@pytest.mark.parametrize("delay_seconds", [0, 0.4])
+@run_simulated
+async def test_only_hub_gets_no_further_connection_while_it_is_frozen(delay_seconds):
+    site = ModelSite(hub_count=1)
+    set_later(delay_seconds, site.hubs[0], fault="frozen")
+    upload = asyncio.create_task(site.time_upload())
+    await asyncio.sleep(1)
+    request_count = len(site.hubs[0].requests)
+    await asyncio.sleep(24)
+    assert len(site.hubs[0].requests) == request_count
+    site.hubs[0].fault = None
+    await asyncio.wait_for(upload, 2)
+    assert (site.list_upload_counts(), site.sent_bytes) == ([1], SIZE)
+
+
+@run_simulated
+async def test_upload_starts_again_after_the_only_hub_has_lost_the_ranges():
+    site = ModelSite(100, hub_count=1)
+    asyncio.get_running_loop().call_later(1, site.hubs[0].restart)
+    assert await site.time_upload() < 1 + 3.2 + 0.5
+    assert site.list_upload_counts() == [2]
 
 
 def test_repair_does_not_duplicate_a_second_copy_in_progress():

@@ -122,17 +122,24 @@ class FakeSite:
 TRANSFERS = [FakeSite.upload_segment, FakeSite.download_segment]
 
 
+async def transfer_segments(transfer, megabits_per_second):
+    site = FakeSite(megabits_per_second)
+    for concurrency in (4, 1, 1, 1, 1, 1, 4):
+        await asyncio.gather(*(transfer(site) for _ in range(concurrency)))
+    return site
+
+
 @pytest.mark.parametrize("transfer", TRANSFERS)
 @pytest.mark.parametrize("megabits_per_second", [4, 30, 1000])
 @run_simulated
 async def test_shared_link_carries_each_byte_once(transfer, megabits_per_second):
-    site = FakeSite(megabits_per_second)
-    for concurrency in (4, 1, 1, 1, 1, 1, 4):
-        await asyncio.gather(*(transfer(site) for _ in range(concurrency)))
-    if transfer is FakeSite.upload_segment:  # Its probes of the other hubs are repeated bytes.
+    site = await transfer_segments(transfer, megabits_per_second)
+    if megabits_per_second == 1000:
+        assert site.hubs[0].transferred_bytes == site.get_transferred_bytes() == 13 * SIZE
+    elif transfer is FakeSite.upload_segment:  # TP1 has the test without this allowance for probes.
         assert site.hubs[0].transferred_bytes == 13 * SIZE
         assert site.get_transferred_bytes() < 1.005 * 13 * SIZE
-    else:  # A download measures the other hubs with ranges that it needs anyway.
+    else:  # A backlog measures the other hubs with ranges that it needs anyway.
         assert site.get_transferred_bytes() == 13 * SIZE
         assert site.hubs[0].transferred_bytes >= 12 * SIZE
 
@@ -165,7 +172,7 @@ async def test_failed_sync_does_not_hedge_an_upload_that_progresses():
     site.hubs[0].is_up = False
     await site.upload_segment()
     assert site.hubs[0].transferred_bytes == 2 * SIZE
-    assert max(hub.transferred_bytes for hub in site.hubs[1:]) <= INITIAL_RANGE_BYTES  # One probe.
+    assert max(hub.transferred_bytes for hub in site.hubs[1:]) <= INITIAL_RANGE_BYTES  # One probe (TP1).
 
 
 @run_simulated
@@ -174,8 +181,7 @@ async def test_failed_syncs_with_all_hubs_do_not_hedge_the_first_upload():
     for hub in site.hubs:
         hub.is_up = False
     await site.upload_segment()
-    assert site.hubs[0].transferred_bytes == SIZE
-    assert max(hub.transferred_bytes for hub in site.hubs[1:]) <= 2 * INITIAL_RANGE_BYTES  # One race and one probe.
+    assert site.get_transferred_bytes() == SIZE
 
 
 @run_simulated
@@ -185,7 +191,7 @@ async def test_suspended_download_frees_the_link_and_resumes_at_its_offset():
     await asyncio.sleep(99)
     assert 0 < site.get_transferred_bytes() < SIZE / 4
     await download
-    assert site.get_transferred_bytes() == SIZE
+    assert site.hubs[0].transferred_bytes == site.get_transferred_bytes() == SIZE
 
 
 @run_simulated

@@ -1,9 +1,12 @@
 """The planner's targets in the link model. Its time is simulated, so the results do not depend on the machine."""
 
+from collections import Counter
+
 import pytest
 
 from benchmarks.transfer_model import faults
-from replayhub.transfer.events import Direction
+from replayhub.transfer.events import Direction, SendRequest
+from replayhub.transfer.planner import Planner
 
 
 @pytest.mark.parametrize("fault", faults.FAULTS)
@@ -66,3 +69,24 @@ def test_recovered_hub_becomes_the_source_again():
     sent_bytes = world.hubs[0].egress.byte_count
     faults.time_transfers(world, site, Direction.DOWNLOAD)
     assert world.hubs[0].egress.byte_count - sent_bytes == faults.SIZE
+
+
+@pytest.mark.parametrize("megabits", [500, 1000, 2500])
+def test_site_gets_each_compressed_segment_from_its_own_hub_in_two_requests(megabits, monkeypatch):
+    def record_requests(planner, now, events=()):
+        instructions = handle_events(planner, now, events)
+        peers.extend(instruction.peer for instruction in instructions if isinstance(instruction, SendRequest))
+        return instructions
+
+    world, site = faults.create_world(megabits * faults.MEGABIT)
+    for index in range(len(world.hubs), 24):
+        world.add_node(f"hub-{index}", index % 4, 425e6, is_hub=True)
+    peers, handle_events = [], Planner.handle_events
+    monkeypatch.setattr(Planner, "handle_events", record_requests)
+    for _ in range(3):  # The slow start.
+        faults.time_transfers(world, site, Direction.DOWNLOAD, 2_700_000)
+    assert set(peers) == {"hub-0"}
+    peers.clear()
+    for count in [1, 1, 2, 4, 1, 8] * 20:  # Longer than the interval between probes.
+        faults.time_transfers(world, site, Direction.DOWNLOAD, 2_700_000, count)
+    assert Counter(peers) == {"hub-0": 2 * 17 * 20}

@@ -173,6 +173,23 @@ def test_paused_transfer_starts_no_range():
     assert driver.list_ranges()[0].start > 0
 
 
+@pytest.mark.parametrize(("other_size", "expected_peers"), [(100_000, {"a"}), (SIZE, {"a", "b", "c"})])
+def test_small_downloads_are_no_backlog(other_size, expected_peers):
+    driver = Driver()
+    driver.submit_events(create_transfer(), *(create_transfer(key, size=other_size) for key in range(40)))
+    for _ in range(10):
+        driver.complete_ranges(delay_seconds=0.3)
+    assert {request.peer for request in driver.requests} == expected_peers
+
+
+def test_backlog_on_a_slow_link_probes_few_of_24_hubs():
+    driver, hubs = Driver(), tuple(Peer(f"hub-{index}") for index in range(24))
+    driver.submit_events(*(create_transfer(key, hubs=hubs) for key in range(10)))
+    while driver.now < 25:
+        driver.complete_ranges(delay_seconds=0.4)
+    assert len({request.peer for request in driver.requests}) <= len(hubs) / 4
+
+
 def test_standby_hub_gets_no_diverted_range():
     driver = Driver()
     driver.submit_events(create_transfer(standby_names=frozenset("b")))

@@ -9,6 +9,7 @@ from collections.abc import Coroutine
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
+from replayhub.concurrency import RateLimiter
 from replayhub.names import parse_address
 from replayhub.transport.proxy_url import PROXY_LOOPBACK
 
@@ -24,6 +25,7 @@ class Link:
 
     state: str = "open"  # "cut" resets connections. "stalled" keeps them open and forwards nothing.
     bytes_per_second: float | None = None  # For each connection and direction.
+    shared_limiter: RateLimiter | None = None  # For all connections and both directions together.
     forwarded_bytes: int = 0
     transports: set[asyncio.WriteTransport] = field(default_factory=set)
 
@@ -55,12 +57,15 @@ class FaultProxy:
     ) -> None:
         async def apply_configuration() -> None:
             link = self.links[client_name, server_name]
-            link.state, link.bytes_per_second = state, bytes_per_second
+            link.state, link.bytes_per_second, link.shared_limiter = state, bytes_per_second, None
             if state == "cut":
                 for transport in link.transports:
                     transport.abort()
 
         self._run_coroutine(apply_configuration())
+
+    def limit_total_rate(self, client_name: str, server_name: str, bytes_per_second: float) -> None:
+        self.links[client_name, server_name].shared_limiter = RateLimiter(bytes_per_second)
 
     def close(self) -> None:
         async def close_connections() -> None:
@@ -110,6 +115,8 @@ async def _forward_bytes(link: Link, reader: asyncio.StreamReader, writer: async
         while chunk := await reader.read(CHUNK_BYTES):
             if link.bytes_per_second:
                 await asyncio.sleep(len(chunk) / link.bytes_per_second)
+            if link.shared_limiter:
+                await link.shared_limiter.consume(len(chunk))
             await _wait_until_open(link)
             link.forwarded_bytes += len(chunk)
             writer.write(chunk)

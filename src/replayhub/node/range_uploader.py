@@ -6,9 +6,10 @@ The sender starts again at the next hub:
 - After 0.5 s (longer on a slow link), if another hub takes an overdue range first, or the hub does not answer a commit.
 - After 0.5 s (longer if commits are usually slow), if the hub reports a write that waits for its disk.
 - After 2.5 s, plus 5 ms for each decoded MB, if the hub answers, but does not finish.
-- After 0.5 s, if a probe of 256 KiB shows that another hub would finish four times sooner.
+- After 0.5 s below 84 Mbit/s, if a probe of 256 KiB shows that another hub would finish four times sooner.
 
-A hub that lost is the last choice for the second copy.
+A hub that lost is the last choice for the second copy. The only usable hub gets a stalled range again after 5 s, and
+the whole file again if it has lost the partial upload.
 """
 
 import asyncio
@@ -21,7 +22,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from replayhub.concurrency import Signal, cancel_tasks, get_time
-from replayhub.errors import ReplayHubError, SegmentPrunedError, UnavailableError, UnreachableError
+from replayhub.errors import ConflictError, ReplayHubError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.node.hedging import select_error
 from replayhub.node.links import HubLink, call_each
 from replayhub.node.transfer_driver import SLOW_TRANSFER_SECONDS, TaskStarter, TransferDriver
@@ -30,7 +31,12 @@ from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
 from replayhub.transfer.events import Direction, Failure, Priority
-from replayhub.transfer.flow_control import BLOCK_BYTES, LONG_TARGET_DELAY_SECONDS, TARGET_DELAY_SECONDS
+from replayhub.transfer.flow_control import (
+    BLOCK_BYTES,
+    INITIAL_RANGE_BYTES,
+    LONG_TARGET_DELAY_SECONDS,
+    TARGET_DELAY_SECONDS,
+)
 from replayhub.transfer.state import SMALL_FILE_BYTES
 from replayhub.transport.messages.base import MAX_SLOW_HUB_COUNT, Upload, UploadResult
 from replayhub.transport.messages.replication import AbortUpload
@@ -86,6 +92,11 @@ class _Upload:
     tasks: set["asyncio.Task[None]"] = field(default_factory=set)
     outcome: tuple[str, UploadResult] | Exception | None = None
     ended: Signal = field(default_factory=Signal)
+
+    def get_silence_seconds(self, receiver: _Receiver) -> float:
+        """While no hub accepts a range, the silence of one that was asked earlier counts too."""
+        start_time = max(self.progress_time, min(other.silence_start_time for other in self.receivers.values()))
+        return get_time() - min(receiver.silence_start_time, start_time)
 
     def set_outcome(self, outcome: tuple[str, UploadResult] | Exception) -> None:
         self.outcome = self.outcome or outcome
@@ -216,8 +227,11 @@ class RangeUploader:
             state.errors[name] = error
             # After any answer but a success, the hub's partial upload has ended.
             receiver.has_refused |= not isinstance(error, UnreachableError)
-            is_final = receiver.has_refused or get_time() - receiver.silence_start_time >= MAX_SILENCE_SECONDS
+            is_final = receiver.has_refused or state.get_silence_seconds(receiver) >= MAX_SILENCE_SECONDS
             event = events.RangeFailed(part.id, Failure.PERMANENT if is_final else Failure.INTERRUPTED)
+            if isinstance(error, ConflictError) and part.id in self._range_tasks and _may_start_again(state, receiver):
+                del self._range_tasks[part.id]
+                self.driver.submit_events(event, events.AddHub(state, self._add_receiver(state, receiver.link)))
         else:
             receiver.has_accepted, state.progress_time = True, get_time()
             if is_committed := result.status != "received":
@@ -233,7 +247,11 @@ class RangeUploader:
         link, size = receiver.link, file.upload.size
         suspects = [name for name in self.list_suspects() if name != link.name][:MAX_SLOW_HUB_COUNT]
         request = msgspec.structs.replace(file.upload, slow_hubs=",".join(suspects) or None)
-        timeout_seconds = INACTIVITY_TIMEOUT_SECONDS + len(data) / MIN_BYTES_PER_SECOND + file.decoding_seconds
+        uplink = self.driver.planner.links[Direction.UPLOAD]
+        # The first ranges were not sized for this link, and share it.
+        shared_bytes = 0 if uplink.is_measured else min(uplink.outstanding_bytes, 4 * INITIAL_RANGE_BYTES)
+        transfer_seconds = max(len(data), shared_bytes) / MIN_BYTES_PER_SECOND
+        timeout_seconds = INACTIVITY_TIMEOUT_SECONDS + transfer_seconds + file.decoding_seconds
         if len(data) < size:
             receiver.has_partial_upload = True
             request = msgspec.structs.replace(
@@ -248,6 +266,13 @@ class RangeUploader:
             if data or get_time() > commit_end_time or result.disk_seconds > INACTIVITY_TIMEOUT_SECONDS:
                 raise UnavailableError(f"Hub {link.name} has received segment {request.id}, but has not stored it.")
             self.driver.submit_events(events.CommitPending(part.id, result.disk_seconds))
+
+
+def _may_start_again(state: _Upload, receiver: _Receiver) -> bool:
+    """Return whether the last usable hub may get the file again, after it has lost its partial upload."""
+    name = receiver.link.name
+    is_last = state.receivers[name] is receiver and all(other.has_refused for other in state.receivers.values())
+    return is_last and receiver.has_accepted and state.attempt_counts[name] < MAX_HUB_ATTEMPT_COUNT
 
 
 async def _read_range(read_chunks: ChunkReader, start: int, stop: int) -> Chunk:

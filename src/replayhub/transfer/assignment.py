@@ -1,6 +1,6 @@
 """Chooses the peer and the blocks of each new range: first requests, races, probes and commits."""
 
-from replayhub.transfer.blocks import create_mask, select_first_run
+from replayhub.transfer.blocks import create_mask, select_even_run, select_first_run
 from replayhub.transfer.events import (
     Direction,
 )
@@ -10,9 +10,12 @@ from replayhub.transfer.flow_control import (
     MAX_ROUTE_BYTES,
     Link,
     Route,
+    get_max_window_bytes,
 )
 from replayhub.transfer.outstanding import OutstandingRanges
-from replayhub.transfer.state import SWITCH_FACTOR, Transfer
+from replayhub.transfer.state import SWITCH_FACTOR, Attempt, Transfer
+
+STALL_SECONDS = 5.0  # The age at which a range to the only hub moves to another connection.
 
 
 class RangeAssigner:
@@ -35,6 +38,7 @@ class RangeAssigner:
             for attempt in self._ranges.attempts.values()
             if attempt.rival and attempt.rival.id in self._ranges.attempts
         }
+        overdue = [attempt for attempt in overdue if not self._extend_first_deadline(attempt)]
         for attempt in overdue:
             was_overdue, attempt.is_overdue = attempt.is_overdue, True
             transfer = attempt.transfer
@@ -57,6 +61,38 @@ class RangeAssigner:
                     self._ranges.start_attempt(transfer, route, blocks, rival=next(rivals, None))
                 else:
                     self._ranges.start_attempt(transfer, route, attempt.blocks, rival=attempt)
+            elif transfer.is_upload:
+                self._restart_stalled_range(attempt)
+
+    def _extend_first_deadline(self, attempt: Attempt) -> bool:
+        """No rate is known before a link's first sample, so until then only a silent hub is overdue."""
+        if attempt.is_overdue or self._ranges.links[attempt.transfer.direction].is_measured:
+            return False
+        byte_count = sum(
+            other.received_bytes for other in self._ranges.attempts.values() if other.route is attempt.route
+        )
+        if byte_count <= attempt.checked_bytes:
+            return False
+        attempt.checked_bytes, attempt.deadline = byte_count, 2 * self._ranges.now - attempt.start_time
+        self._ranges.wake_at(attempt.deadline)
+        return True
+
+    def _restart_stalled_range(self, attempt: Attempt) -> None:
+        """Blame the connection if the only hub has answered all other ranges, or one that began after the deadline.
+
+        The request's own timeout would come after the hub has discarded the partial upload.
+        """
+        transfer, route = attempt.transfer, attempt.route
+        if attempt.is_commit or attempt.blocks & transfer.restarted_blocks:
+            return
+        if any(hub is not route and transfer.is_eligible(hub) for hub in transfer.hubs):
+            return
+        if len(transfer.attempts) == 1 or route.answered_start_time > attempt.deadline:
+            timeout_seconds = max(STALL_SECONDS, self._ranges.links[Direction.UPLOAD].get_timeout_seconds())
+            self._ranges.wake_at(restart_time := attempt.start_time + timeout_seconds)
+            if self._ranges.now >= restart_time:
+                transfer.restarted_blocks |= attempt.blocks
+                self._ranges.cancel_attempt(attempt)
 
     def fill_link(self, direction: Direction) -> None:
         link, queue = self._ranges.links[direction], self._ranges.queues[direction]
@@ -107,15 +143,28 @@ class RangeAssigner:
         self._ranges.wake_at(transfer.diversion_time)
         return self._ranges.now + transfer.estimate_wait_seconds() >= transfer.diversion_time
 
+    def _may_explore(self, transfer: Transfer) -> bool:
+        """Return whether a download may try hubs that are not known to be faster. That can cost each a cache fill."""
+        has_backlog = self._ranges.links[transfer.direction].has_backlog
+        return has_backlog or transfer.may_explore or transfer.usable_hubs[0].is_busy
+
     def _assign_to_hubs(self, transfer: Transfer, blocks: int) -> None:
+        if not (blocks and transfer.usable_hubs):
+            return
+        first, *alternatives = transfer.usable_hubs
+        transfer.used_hubs.add(first)
+        link = self._ranges.links[transfer.direction]
+        if not (blocks := self._assign_to_route(transfer, first, blocks)) or not link.has_room(self._ranges.now):
+            return
+        max_window_bytes = get_max_window_bytes(transfer.usable_hubs)
         # Room in the smallest window is no spare capacity, so only a clearly faster hub gains from it.
-        is_slow_link = self._ranges.links[transfer.direction].is_at_min_window
-        for hub in transfer.usable_hubs:
-            first = transfer.usable_hubs[0]
+        may_explore = not link.is_at_min_window and self._may_explore(transfer)
+        for hub in sorted(alternatives, key=lambda hub: SWITCH_FACTOR * hub.window_bytes < max_window_bytes):
             is_faster = hub.is_measured and hub.window_bytes > SWITCH_FACTOR * first.window_bytes
             # A transfer that has moved to a faster hub does not wait for the slow one with its last ranges.
-            is_exempt = hub is first or first.retry_time > self._ranges.now or (is_faster and hub in transfer.used_hubs)
-            if blocks and (is_exempt or ((is_faster or not is_slow_link) and self._may_divert(transfer))):
+            is_exempt = first.retry_time > self._ranges.now or (is_faster and hub in transfer.used_hubs)
+            is_useful = (is_faster or may_explore) and not hub.is_negligible(max_window_bytes)
+            if blocks and (is_exempt or (is_useful and self._may_divert(transfer))):
                 transfer.used_hubs.add(hub)
                 blocks = self._assign_to_route(transfer, hub, blocks)
 
@@ -130,7 +179,7 @@ class RangeAssigner:
                 break
             if not (max_bytes := transfer.get_range_bytes(link, route)):
                 break
-            run = select_first_run(blocks, max_bytes)
+            run = select_even_run(blocks, max_bytes)
             self._ranges.start_attempt(transfer, route, run)
             blocks ^= run
         return blocks
@@ -140,7 +189,12 @@ class RangeAssigner:
         if not transfer.usable_hubs or transfer.is_small:
             return
         best = transfer.usable_hubs[0]
-        is_slow = best.window_bytes < MAX_ROUTE_BYTES / 2 and self._may_divert(transfer)
+        link = self._ranges.links[transfer.direction]
+        if transfer.is_upload:  # Its probe repeats bytes.
+            is_slow = best.is_slow and not (transfer.has_probed or transfer.is_link_at_fault)
+        else:
+            is_slow = best.window_bytes < MAX_ROUTE_BYTES / 2 and self._may_explore(transfer)
+        is_slow = is_slow and self._ranges.now >= link.exploration_time and self._may_divert(transfer)
         is_preferred, alternatives = True, set(transfer.hubs) - transfer.standby_hubs
         for route in (*transfer.hubs, *transfer.relay_blocks):
             is_preferred &= route is not best
@@ -150,9 +204,12 @@ class RangeAssigner:
                 for attempt in () if transfer.is_upload else transfer.attempts.values():
                     blocks &= ~attempt.blocks  # Another probe may have them.
                 if blocks and transfer.is_eligible(route):
-                    max_bytes = min(INITIAL_RANGE_BYTES, self._ranges.links[transfer.direction].get_range_bytes())
+                    max_bytes = min(INITIAL_RANGE_BYTES, link.get_range_bytes())
                     # The last blocks are assigned last, so a download rarely requests them again.
                     last_blocks = blocks & ~create_mask(max(0, blocks.bit_length() * BLOCK_BYTES - int(max_bytes)))
+                    if not (route.is_suspect or is_preferred):
+                        transfer.has_probed = True
+                        link.record_exploration(self._ranges.now)
                     route.record_probe(self._ranges.now)
                     # But a relay gets them last too, and a probe that ends with its transfer proves nothing.
                     run = select_first_run((route in transfer.hubs and last_blocks) or blocks, max_bytes)

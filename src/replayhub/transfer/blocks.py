@@ -24,6 +24,13 @@ def select_first_run(blocks: int, max_bytes: float) -> int:
     return ((1 << count) - 1) << first
 
 
+def select_even_run(blocks: int, max_bytes: float) -> int:
+    """Like `select_first_run`, but split the run into equal parts, without a small remainder."""
+    block_count = select_first_run(blocks, RANGE_BYTES).bit_count()
+    part_count = -(-block_count // max(1, int(max_bytes / BLOCK_BYTES)))
+    return select_first_run(blocks, -(-block_count // part_count) * BLOCK_BYTES)
+
+
 def split_runs(blocks: int) -> Iterator[int]:
     while blocks:
         yield (run := select_first_run(blocks, RANGE_BYTES))

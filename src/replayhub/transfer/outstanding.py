@@ -33,11 +33,15 @@ class OutstandingRanges:
         self.instructions: list[Instruction] = []
         self.batches: dict[tuple[Route, int], tuple[Request, SendRequest]] = {}  # By route and priority.
         self.changed: dict[Transfer, None] = {}  # The transfers whose plan is outdated.
+        self._started: list[Attempt] = []  # In this step.
 
     def begin_step(self, now: float) -> None:
         self.now, self.wake_time = now, math.inf
 
     def end_step(self) -> list[Instruction]:
+        for attempt in self._started:  # The ranges of one step share the link, whatever their order.
+            attempt.link_bytes = max(attempt.link_bytes, self.links[attempt.transfer.direction].outstanding_bytes)
+        self._started.clear()
         instructions, self.instructions = self.instructions, []
         self.batches.clear()
         return instructions
@@ -62,9 +66,7 @@ class OutstandingRanges:
         route.outstanding_bytes += stop - start
         link.record_request(now, stop - start)
         is_commit = transfer.is_upload and stop - start in (0, size)
-        timeout_seconds = (
-            transfer.get_file_timeout_seconds(link) if is_commit and blocks else link.get_timeout_seconds()
-        ) + route.wait_seconds
+        timeout_seconds = transfer.get_timeout_seconds(link, route, stop - start, rival, now) + route.wait_seconds
         attempt = Attempt(
             id=next(self.ids),
             transfer=transfer,
@@ -80,8 +82,10 @@ class OutstandingRanges:
             rival=rival,
             route_bytes=route.outstanding_bytes,
             link_bytes=link.outstanding_bytes,
+            request_count=route.request_count,
         )
         self.attempts[attempt.id] = transfer.attempts[attempt.id] = attempt
+        self._started.append(attempt)
         instruction.ranges.append(Range(attempt.id, transfer.key, start, stop))
         self.wake_at(attempt.deadline)
         if not is_probe:

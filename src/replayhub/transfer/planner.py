@@ -41,7 +41,10 @@ from replayhub.transfer.outstanding import OutstandingRanges
 from replayhub.transfer.state import Attempt, Transfer
 
 MAX_BUSY_SECONDS = 10.0  # Until then a refusal is no failure: a transfer that ends loses its bytes and its turn.
+MAX_SILENT_SECONDS = 300.0  # A range that fails after this long without a byte is not requested there again.
 CORRUPTION_PENALTY_SECONDS = 600.0  # A lying relay then spoils at most one download in this time.
+SLOW_DISK_PENALTY_SECONDS = 30.0  # A probe is not written, so an idle slow disk would pass it.
+MIN_RACE_SECONDS = 0.08  # A race that ends sooner says nothing about the other hub, which needs a round trip.
 MIN_DELAY_SECONDS = 0.001  # The round trip that is subtracted from a duration is only an estimate.
 
 
@@ -102,6 +105,8 @@ class Planner:
                 if attempt.transfer.extend_commit(attempt, link, self._ranges.now, event.disk_seconds):
                     self._ranges.set_suspicion(attempt.route, Direction.UPLOAD, False)
                     self._ranges.changed[attempt.transfer] = None
+                elif event.disk_seconds > attempt.transfer.get_disk_timeout_seconds(link, attempt.route):
+                    self._suspect_disk(attempt.route)
         elif isinstance(event, AddTransfer):
             self._add_transfer(event)
         elif transfer := self.transfers.get(event.key):
@@ -143,6 +148,8 @@ class Planner:
         self._ranges.changed[transfer] = None
         if transfer.is_small:
             transfer.retry_suspect(self._ranges.now)
+        self.links[event.direction].large_transfer_count += transfer.is_large
+        transfer.may_explore = self.links[event.direction].has_backlog
         if transfer.own_blocks:
             self._assigner.relay_fills[transfer] = None
 
@@ -155,6 +162,7 @@ class Planner:
             self._ranges.cancel_attempt(attempt)
         self._dequeue_transfer(transfer)
         self._assigner.relay_fills.pop(transfer, None)
+        self.links[transfer.direction].large_transfer_count -= transfer.is_large
         del self.transfers[transfer.key]
 
     def _end_transfer(self, transfer: Transfer, version: Version | None) -> None:
@@ -164,30 +172,20 @@ class Planner:
     def _complete_range(self, attempt: Attempt, event: RangeCompleted) -> None:
         transfer, route = attempt.transfer, attempt.route
         transfer.refusing.discard(route)
+        route.answered_start_time = max(route.answered_start_time, attempt.start_time)
         if event.disk_seconds > transfer.get_disk_timeout_seconds(self.links[transfer.direction], route):
-            self._ranges.set_suspicion(route, transfer.direction, True)
-        elif not attempt.is_overdue and self._ranges.now >= route.penalty_end_time:
+            self._suspect_disk(route)
+        elif not self._is_late(attempt) and self._ranges.now >= route.penalty_end_time:
             self._ranges.set_suspicion(route, transfer.direction, False)
             route.clear_suspicion()  # Also ends the back-off of a hub that a small upload has tried again.
         if attempt.byte_count:
-            seconds = self._ranges.now - attempt.start_time - route.round_trip_seconds - event.wait_seconds
-            delay_seconds = max(MIN_DELAY_SECONDS, seconds)
-            link = self.links[transfer.direction]
-            is_shared = False
-            if not transfer.is_upload:  # An upload has one route, whose wait is that of its commit.
-                is_shared = link.is_cause_of_delay(attempt.route_bytes, attempt.link_bytes, delay_seconds)
-                route.record_wait(event.wait_seconds)
-                link.record_peak(attempt.byte_count / attempt.link_bytes, delay_seconds)
-            route.record_sample(self._ranges.now, attempt.route_bytes, delay_seconds, is_shared=is_shared)
-            link.record_sample(attempt.byte_count, attempt.link_bytes, delay_seconds)
+            self._record_sample(attempt, event.wait_seconds)
         if is_committed := attempt.is_commit or event.is_committed:
             seconds = event.wait_seconds if attempt.byte_count else self._ranges.now - attempt.start_time
             self.links[transfer.direction].record_commit(max(0.0, seconds - transfer.decoding_seconds))
-        rival = attempt.rival
-        while rival:
+        for rival in attempt.list_rivals():
             if rival.id in self.attempts:
                 self._abandon_route(rival.route, transfer.direction)
-            rival = rival.rival
         version = transfer.versions[route] if transfer.is_upload else event.version
         assert version is not None
         if is_committed:
@@ -198,9 +196,53 @@ class Planner:
         if self._ranges.accept_blocks(
             attempt, version, attempt.blocks if is_whole else attempt.blocks & attempt.blocks >> 1
         ):
-            for other in list(transfer.attempts.values()):
-                if other.rival is attempt and other.blocks == attempt.blocks:
-                    self._ranges.cancel_attempt(other)
+            self._end_races(attempt)
+
+    def _record_sample(self, attempt: Attempt, wait_seconds: float) -> None:
+        transfer, route, now = attempt.transfer, attempt.route, self._ranges.now
+        link = self.links[transfer.direction]
+        delay_seconds = max(MIN_DELAY_SECONDS, now - attempt.start_time - route.round_trip_seconds - wait_seconds)
+        link_bytes = max(attempt.link_bytes, link.outstanding_bytes + attempt.byte_count)
+        own_seconds = link.foreign_delay.record_sample(now, link_bytes, delay_seconds, link.target_seconds)
+        # An upload's last ranges are faster only because no new ones share the link with them.
+        is_draining = transfer.is_upload and not any(other.unassigned for other in self.queues[Direction.UPLOAD])
+        if is_draining and route.is_saturated and link.target_seconds / 2 < own_seconds < link.target_seconds:
+            route.progress_time = now
+            return
+        min_bytes, max_bytes = attempt.estimate_passed_bytes()
+        is_shared = False
+        if not transfer.is_upload:  # An upload has one route, whose wait is that of its commit.
+            is_shared = link.is_cause_of_delay(max_bytes, link_bytes, delay_seconds)
+            route.record_wait(wait_seconds)
+            link.record_peak(attempt.byte_count / link_bytes, delay_seconds)
+        route.record_sample(now, min_bytes, max_bytes, own_seconds, is_shared=is_shared)
+        if is_shared and own_seconds > link.target_seconds / 2:  # Else the rate of a probe in a burst would stay.
+            route.window_bytes = min(route.window_bytes, link.window_bytes)
+        link.record_delay(attempt.byte_count / link_bytes, delay_seconds)
+        if not is_draining or own_seconds > link.target_seconds:
+            link.adjust_window(attempt.byte_count, link_bytes, own_seconds)
+
+    def _is_late(self, attempt: Attempt) -> bool:
+        """An overdue probe is not late if the other ranges have become as slow since its start."""
+        timeout_seconds = self.links[attempt.transfer.direction].get_timeout_seconds()
+        return attempt.is_overdue and not (attempt.is_probe and self._ranges.now < attempt.start_time + timeout_seconds)
+
+    def _end_races(self, winner: Attempt) -> None:
+        """If another hub was not faster although it had the time, this node's link delays the other ranges too."""
+        now, transfer = self._ranges.now, winner.transfer
+        losers = [other for other in transfer.attempts.values() if other.rival and winner in other.list_rivals()]
+        for loser in losers:
+            if loser.blocks == winner.blocks:
+                self._ranges.cancel_attempt(loser)
+        if transfer.is_upload and any(now - loser.start_time > MIN_RACE_SECONDS for loser in losers):
+            transfer.is_link_at_fault = True
+            for other in self.attempts.values():
+                if other.route is winner.route and other.blocks:
+                    other.deadline = max(other.deadline, 2 * now - winner.start_time)
+
+    def _suspect_disk(self, route: Route) -> None:
+        self._ranges.set_suspicion(route, Direction.UPLOAD, True)
+        route.probe_time = self._ranges.now + SLOW_DISK_PENALTY_SECONDS
 
     def _abandon_route(self, route: Route, direction: Direction) -> None:
         self._ranges.set_suspicion(route, direction, True)
@@ -214,7 +256,8 @@ class Planner:
 
     def _fail_range(self, attempt: Attempt, failure: Failure) -> None:
         transfer, route = attempt.transfer, attempt.route
-        if failure is Failure.PERMANENT:
+        is_silent = not attempt.received_bytes and self._ranges.now - attempt.start_time > MAX_SILENT_SECONDS
+        if failure is Failure.PERMANENT or is_silent:
             transfer.excluded.add(route)
             return
         is_tolerated = (
@@ -229,7 +272,7 @@ class Planner:
         if failure is Failure.BUSY:
             route.record_refusal(self._ranges.now)
             transfer.refusing.add(route)
-            transfer.diversion_time = self._ranges.now
+            transfer.diversion_time, transfer.may_explore = self._ranges.now, True
         elif transfer.failure_counts[route] > 1:  # A proxy may have closed the connections to a healthy peer.
             route.retry_time = self._ranges.now + RETRY_SECONDS
             self._ranges.set_suspicion(route, transfer.direction, True)

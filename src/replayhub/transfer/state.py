@@ -16,6 +16,7 @@ from replayhub.transfer.flow_control import (
     TIMEOUT_FACTOR,
     Link,
     Route,
+    get_max_window_bytes,
 )
 from replayhub.transfer.rendezvous import Rendezvous
 
@@ -26,7 +27,10 @@ MAX_FAILURE_COUNT = 3  # Successive failures of a hub while the transfer makes n
 UPLOAD_REQUEST_COUNT = 8
 MIN_COMMIT_SECONDS = 2.5  # For a hub that answers, and whose disk keeps up.
 MAX_COMMIT_COUNT = 3  # If this many hubs are slow to commit, the cause is between the hubs.
+MAX_STALL_SECONDS = 10.0  # Also the timeout of a race on an unmeasured uplink: the first ranges take 7 s at 2 Mbit/s.
+COLLAPSE_FACTOR = 6  # An estimate undershoots, so a rate that falls to a third can look like a fifth.
 SWITCH_FACTOR = 2  # Another version must promise to finish this many times sooner, because estimates are noisy.
+RETURN_FACTOR = 1.25  # An upload returns to a recovered hub if its present one lacks this many times more bytes.
 UPLOAD_SWITCH_FACTOR = 4  # An upload's estimate of another hub rests on one probe, which a burst can triple.
 
 
@@ -56,13 +60,31 @@ class Attempt:
     rival: "Attempt | None"  # The overdue attempt that this one races against.
     route_bytes: int = 0  # The outstanding bytes just after its start.
     link_bytes: int = 0
+    request_count: int = 0  # Of its route, at the same time.
     is_overdue: bool = False
     received_bytes: int = 0  # Of a download that is still outstanding.
     received_version: Version | None = None
+    checked_bytes: int = 0  # What its route's ranges had received when its deadline was last extended.
 
     @property
     def received_blocks(self) -> int:
         return self.blocks & (1 << get_first_index(self.blocks) + self.received_bytes // BLOCK_BYTES) - 1
+
+    def estimate_passed_bytes(self) -> tuple[int, int]:
+        """Return bounds on what its route has carried between its start and its completion, which is now.
+
+        A link that serves requests in order has carried the bytes before it. One that shares its rate among them has
+        carried about as many of each other request, also of a later one, as of its own.
+        """
+        min_bytes = min(self.route_bytes, self.request.byte_count * self.request_count)
+        return min_bytes, max(self.route_bytes, self.route.outstanding_bytes + self.byte_count)
+
+    def list_rivals(self) -> list["Attempt"]:
+        """Return the attempt that this one races against, the one that it races against, and so on."""
+        rivals = [self]
+        while rival := rivals[-1].rival:
+            rivals.append(rival)
+        return rivals[1:]
 
 
 @dataclass(eq=False, slots=True)
@@ -88,7 +110,13 @@ class Transfer:
         self.hubs = [routes[hub.name] for hub in event.hubs]
         self.standby_hubs = {hub for hub in self.hubs if hub.peer in event.standby_names}
         self.decoding_seconds = event.decoding_seconds
+        self.is_large = event.size > SMALL_FILE_BYTES  # Whether it counts in `Link.large_transfer_count`.
         self.is_paused = False
+        self.may_explore = False  # It began behind a backlog, or a peer has refused it.
+        self.has_probed = False  # Whether it has measured an alternative to a slow hub.
+        self.is_link_at_fault = False  # Another hub has failed to overtake an overdue range of this upload.
+        self.peak_rate = 0.0  # Of an upload, in bytes per second.
+        self.restarted_blocks = 0  # Those of stalled ranges that got a second connection to the only hub.
         self.attempts: dict[int, Attempt] = {}
         self.assemblies: dict[Version, Assembly] = {}
         self.versions: dict[Route, Version] = {}
@@ -156,6 +184,8 @@ class Transfer:
         if self.is_small:
             return RANGE_BYTES
         max_bytes = link.get_range_bytes(route)
+        if not self.is_upload and 3 * max_bytes > 2 * RANGE_BYTES:  # Two halves would double a hub's requests.
+            max_bytes = RANGE_BYTES
         if not self.is_upload and route not in self.refusing:
             return max_bytes
         request_count = sum(attempt.route is route for attempt in self.attempts.values())
@@ -167,7 +197,38 @@ class Transfer:
         share_bytes = self.leader.version.size / (UPLOAD_REQUEST_COUNT - 2) + BLOCK_BYTES
         return min(max_bytes, max(INITIAL_RANGE_BYTES, share_bytes))
 
-    def get_file_timeout_seconds(self, link: Link) -> float:
+    def get_timeout_seconds(
+        self, link: Link, route: Route, byte_count: int, rival: Attempt | None, now: float
+    ) -> float:
+        """Each further race of an upload doubles it, so that a slow uplink does not repeat a range for every hub."""
+        if self.is_upload and byte_count == self.leader.version.size:
+            return self._get_file_timeout_seconds(link)
+        if not (self.is_upload and byte_count):
+            return link.get_timeout_seconds()
+        if rival and not link.is_measured:
+            return MAX_STALL_SECONDS
+        if rival:
+            return link.get_upload_timeout_seconds() * 2.0 ** len(rival.list_rivals())
+        if route.is_measured:  # If the link is at fault, no hub is expected to be faster than this one.
+            self.peak_rate = max(0.0 if self.is_link_at_fault else self.peak_rate, route.bytes_per_second)
+        # Another hub needs the accepted bytes again, so a stall may last a third of the time that they took.
+        accepted_bytes = self.leader.sent_blocks.get(route, 0).bit_count() * BLOCK_BYTES
+        restart_seconds = min(now - self.start_time, accepted_bytes / (self.peak_rate or math.inf))
+        return max(self._get_range_timeout_seconds(link, route), min(restart_seconds / 3, MAX_STALL_SECONDS))
+
+    def _get_range_timeout_seconds(self, link: Link, route: Route) -> float:
+        """After a slowdown, the usual timeout would follow the slow hub. A short one first compares it with another."""
+        rate = route.bytes_per_second
+        is_far_from_end = self.unassigned.bit_count() * BLOCK_BYTES > rate * MIN_TIMEOUT_SECONDS
+        has_slowed_down = is_far_from_end and SWITCH_FACTOR * rate < self.peak_rate
+        if has_slowed_down and not (self.is_link_at_fault or link.expects_foreign_delay):
+            if route.is_slow and COLLAPSE_FACTOR * rate < self.peak_rate:
+                return link.target_seconds / 2
+            if link.delay_seconds > 1.5 * link.target_seconds and not link.is_at_min_window:
+                return 2 * link.target_seconds
+        return link.get_upload_timeout_seconds()
+
+    def _get_file_timeout_seconds(self, link: Link) -> float:
         """For an upload in one request, whose size was not chosen for this link. Each hedge doubles it."""
         seconds = max(link.get_commit_timeout_seconds(), TIMEOUT_FACTOR * link.estimate_drain_seconds())
         return (seconds + self.decoding_seconds) * 2.0 ** len(self.attempts)
@@ -236,14 +297,18 @@ class Transfer:
             return 2, 0.0, 0
         is_leader = assembly is self.leader
         rates = [hub.bytes_per_second for hub in healthy_hubs or hubs if is_leader or hub.is_measured]
-        seconds = math.inf
-        if rates:
-            seconds = assembly.missing.bit_count() * BLOCK_BYTES / max(rates)
+        missing_bytes = assembly.missing.bit_count() * BLOCK_BYTES
+        seconds = missing_bytes / max(rates) if rates else math.inf
         if is_leader and self.is_upload and not hubs[0].is_saturated:  # Its window is only a lower bound.
             seconds = 0.0
         if not is_leader:
             factor = UPLOAD_SWITCH_FACTOR if self.is_upload else SWITCH_FACTOR
             seconds = max(factor * seconds, MIN_TIMEOUT_SECONDS)
+        if self.is_upload and not is_leader and rates and self.usable_hubs:
+            # At about the leader's rate, this node's link is the limit, and only the missing bytes differ.
+            leader_rate = self.usable_hubs[0].bytes_per_second
+            if SWITCH_FACTOR * max(rates) > leader_rate:
+                seconds = min(seconds, max(MIN_TIMEOUT_SECONDS, RETURN_FACTOR * missing_bytes / leader_rate))
         return int(not healthy_hubs), seconds, self.hubs.index(hubs[0])
 
     def select_rival(self, attempt: Attempt, now: float) -> Route | None:
@@ -257,12 +322,15 @@ class Transfer:
             rival = rival.rival
         hubs = [hub for hub in self.hubs if hub not in racing and self.is_eligible(hub)]
         hubs = [hub for hub in hubs if hub not in self.leader.suspects]
-        route = min(hubs, key=lambda hub: (hub.is_suspect, not hub.has_room(now)), default=None)
+        max_bytes = get_max_window_bytes(hubs)
+        route = min(
+            hubs, key=lambda hub: (hub.is_suspect, hub.is_negligible(max_bytes), not hub.has_room(now)), default=None
+        )
         return route if route and now >= route.retry_time else None
 
     def estimate_wait_seconds(self) -> float:
         """Return how long the preferred hub needs for the unassigned blocks. It is zero if relays share them."""
-        if self.relay_blocks or self.own_blocks or not self.usable_hubs or not self.usable_hubs[0].is_saturated:
+        if self.relay_blocks or self.own_blocks or not self.usable_hubs or not self.usable_hubs[0].was_saturated:
             return 0.0
         return self.unassigned.bit_count() * BLOCK_BYTES / self.usable_hubs[0].bytes_per_second
 
