@@ -6,17 +6,21 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
+from xxhash import xxh3_128_hexdigest
 
 from replayhub import Agent
 from replayhub.client import read_ahead, segments
 from replayhub.client.resident_memory import BufferPool
 from replayhub.store import decoded_memory
+from replayhub.store.zstd_contexts import create_compressor
 from replayhub.transport.kit import load_kit
+from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.reader import LocateSegment
+from replayhub.transport.messages.status import SegmentEntry
 from tests.harness import compute_sorted_hashes, pull_segments, wait_until
 from tests.harness.https import send_request
 from tests.harness.node import HOOK_DIRECTORY
-from tests.harness.stored_files import build_stored_file
+from tests.harness.stored_files import build_stored_file, create_transitions, serialize_arrays
 from tests.network.test_compression import save_transitions
 
 SEGMENT_BYTES = 5_000_000
@@ -96,6 +100,23 @@ def test_agents_decode_the_files_of_a_restarted_site_and_detect_their_damage(sta
     (path := tmp_path / "damaged").write_bytes(forged)  # As if a block had changed without the change time.
     delivery.path, delivery.changed_ns = str(path), path.stat().st_ctime_ns
     assert segments.load_cached_file(delivery) is None
+
+
+def test_write_to_a_compressed_file_after_its_hash_does_not_reach_the_agent(tmp_path, monkeypatch):
+    segment_id, data = serialize_arrays(create_transitions(SEGMENT_BYTES))
+    (path := tmp_path / "stored").write_bytes(stored := build_stored_file(data, create_compressor().compress(data)))
+    entry = SegmentEntry(segment_id, "liver", len(data), 1, "site", "agent", 0.0)
+    delivery = Delivery(entry, False, str(path), path.stat().st_ctime_ns, xxh3=xxh3_128_hexdigest(stored))
+
+    def hash_and_overwrite(content):
+        digest = xxh3_128_hexdigest(content)
+        with path.open("r+b") as file:
+            file.seek(len(stored) // 2)
+            file.write(bytes(1000))
+        return digest
+
+    monkeypatch.setattr(segments, "xxh3_128_hexdigest", hash_and_overwrite)
+    assert segments.load_cached_file(delivery) == data
 
 
 def test_remote_agent_downloads_the_stored_file(start_network, tmp_path):

@@ -91,7 +91,8 @@ def load_cached_file(delivery: Delivery, allocate: Allocator = allocate_buffer) 
         status, entry = os.fstat(file.fileno()), delivery.segment
         if status.st_ctime_ns == delivery.changed_ns and status.st_size <= entry.size:
             is_raw = status.st_size == entry.size
-            data = load_resident(file, status.st_size, allocate if is_raw else allocate_buffer)
+            # A compressed file is copied, so that no write to it can come between its hash and its decoding.
+            data = load_resident(file, status.st_size, allocate) if is_raw else memoryview(file.readall())
             if xxh3_128_hexdigest(data) == delivery.xxh3:
                 return data if is_raw else decompress_into(entry.id, data, allocate(entry.size), is_verified=True)
     return None
