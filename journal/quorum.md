@@ -13,30 +13,19 @@ report a change as confirmed.
 |---|---|
 | 1. Q1, with forwarding | Built: `hub/quorum/quorum_sync.py`. The simulator's oracle checks that no complete read misses a confirmed prune. |
 | 2. Q8, voter changes | Modelled, then built: `hub/quorum/voter_changes.py`. |
-| 3. Q2 | Built for prunes, imports, schemas, site access, reissues, member changes and discards. Not for site additions. Rejections, agent removals and token replacements do not say whether they are confirmed. |
+| 3. Q2 | Built for prunes, imports, schemas, site access, reissues, member changes and discards. Not for site additions. Rejections, agent removals and token replacements say whether they are confirmed. |
 | 3. Q3 for hubs | Built. A rebuilt hub lists, saves, syncs, serves and prunes by ID after its read. It does not vote on cap prunes, and its copies do not count for evictions, until every member has answered. |
-| 4. Epochs, Q7, and the dots of Q5 | Built, for starts from a majority: `site/recovery/{epochs,seal}.py`. |
-| 4. Q4, and the tickets of Q5 | Only modelled. A recovery still merges cursors. |
-| 5. Q3 and Q6 for sites | Built **beside** the old check: `site/recovery/procedure.py`. |
-| 5. Pending opens; deletion of the old checks and the merge | Not built. |
+| 4 and 5. Q3 to Q7 for sites | Built: `site/recovery/`, `site/reports/`. The site's rollback check and the cursor merge are deleted. See [Tickets](tickets.md). |
 
 The rollback check (R11) and the recovery (R12) still run. For a hub, together they are what the design calls *complete*: drains,
 recalls by selector, dead-hub removals, cap votes and the end of a presumption rely on them. A hub also still lists once all peers
 have answered its rollback check, because that works over one-way links, where a hub that nobody can dial answers no sync.
 
-## Sites: two ways to start
+## Sites
 
-The plan was tickets first, and majority starts last. The order was reversed: users need the starts, and tickets change the agents'
-protocol and most tests of sessions. So a site with the answers of all hubs but one starts as in 0.2.0, which also serves as the
-design's rule for 2 or 3 hubs and as its migration. Any other start follows Q3, Q6 and Q7. **The model does not cover this mixture.**
-
-| Where the two meet | Rule | Remaining risk |
-|---|---|---|
-| An old start takes no epoch, so Q7 cannot see it. | It leaves its disk state at the hubs, and replaces the seal of its host. A proof waits for the states of all reachable hubs. | K7: states are not confirmed. |
-| An old start trusts the hubs' states, which miss the latest commits. | A seal that the disk does not contain begins a recovery. | X1, after a reboot. |
-| An old recovery adds 1 to `recovery_count`, unconfirmed. | Epochs are multiples of 65,536, so they outrank it, and it begins above the latest epoch. | K7, between two old recoveries. |
-| An old recovery trusts every hub that answers a site. | A recovering hub now does, so only ready hubs count or witness. | None known. |
-| Two hubs no longer make a discard final. | It needs a majority, and a hub counts for a read once it has copied the reports of a quorum. | Reports are not part of a voter change (HO1). |
+Majority starts first ran beside the check of 0.2.0, because users needed the starts and tickets changed most tests of sessions.
+The model did not cover that mixture, and [a review](check-majority-starts.md) found two bugs where the two met. Now only the
+modelled start remains: [Tickets](tickets.md) has that change.
 
 What was wrong at first:
 
@@ -47,14 +36,9 @@ What was wrong at first:
 
 ### The remaining plan
 
-1. Q4 and Q5: add the ticket (epoch, counter) to `Cursor`, `OpenedCheckpoint` and `SessionRequest`, and fence by it. Agents of 0.2.0
-   send none, so they need `fenced_session_ids` as before. Replace `CursorMerger.restore_cursors` with the adoption of the highest report.
-2. Refuse or defer the routes of `_create_offline_route` until the start. That removes ES5, MH2 to MH4, JS5, HA6, LS2 and K15.
-3. Forward `ReadSiteState` through hubs, as `JoinQuorum` is: today a site must dial a majority itself, unless the old check succeeds.
-4. Take an epoch in every start, add the rule for 2 or 3 hubs, and delete the site's half of `node/rollback_check.py`.
-5. For hubs, replace the rollback check with "has caught up with every peer", and delete `hub/recovery/disk_*.py`. Cap votes need a
+1. For hubs, replace the rollback check with "has caught up with every peer", and delete `hub/recovery/disk_*.py`. Cap votes need a
    model first: with two of six hubs down and a third restarted, no cap prune has a majority.
-6. Send reports and syncs to a majority instead of to every hub. Their cost still grows with the number of hubs.
+2. Send the hubs' syncs to a majority instead of to every hub. Their cost still grows with the number of hubs.
 
 ## Fault model
 
@@ -82,8 +66,8 @@ What was wrong at first:
   equal or higher ticket becomes the owner and restores its cursor. Cursors keep dots that the catalog lacks.
 - **Q6 Presumption.** After an unproven start, every delivery is `redelivered`, and listings are marked incomplete, until the site
   has caught up with N−1 complete hubs. Everything then listed counts as handed. Restarts keep this state.
-- **Q7 Seal.** A start is *proven* if its read is complete, shows no epoch unknown to the disk's last start, and the disk's version
-  equals a seal. A site writes its seal to tmpfs before each response, and to the hubs when it stops cleanly. Its first start ever is proven.
+- **Q7 Seal.** A start is *proven* if its read is complete, shows no new epoch of a process that the disk lacks, and the disk's version
+  equals a seal of its previous process. A site writes its seal to tmpfs before each response, and to the hubs when it stops cleanly. Its first start ever is proven.
 - **Q8 Voters.** A sync needs a complete read of the voter set that was installed when it began, and of each later proposal that it
   finds. Or it needs all members. Any hub proposes a set, runs two syncs, and installs it, which ends all earlier sets.
 

@@ -292,7 +292,7 @@ MUTANTS = {
         "site/recovery/procedure.py",
         "        if later_reports:",
         "        if False:",
-        "test_unchecked_site.py::test_agent_opened_before_the_rollback_check_resumes_from_the_mirrored_cursor",
+        "test_unchecked_site.py::test_agent_opened_before_the_start_resumes_from_the_mirrored_cursor",
         "assert not",
     ),
     "Q5": Mutant(

@@ -6,5 +6,5 @@
 - **Fix:** it keeps the name, but drops the commits and the rejections that were on the disk. When identity is
   uncertain, the site delivers again.
 - **Test:**
-  `tests/safety/test_reused_agent_names.py::test_successor_that_opens_before_the_rollback_check_inherits_nothing`.
+  `tests/safety/test_reused_agent_names.py::test_successor_that_opens_before_the_start_inherits_nothing`.
 - **Cost:** `start` does not apply to that agent.

@@ -6,9 +6,9 @@
 - **Fix:** a session that is reopened on an unchecked disk records which one it continues. If the report fences that
   one, the recovery fences this one. **Still open:** until the site reaches a hub, that process can load and commit. It
   gets no segment, and the recovery undoes its commits. To refuse it, a restarted site would have to refuse every load
-  and commit while offline (`tests/known_issues/test_unchecked_fence.py`): its disk and the request are the same as
+  and commit while offline (`tests/safety/test_unchecked_fence.py`): its disk and the request are the same as
   after a plain restart, since the fence is only on the discarded branch and on the hubs.
-- **Test:** `tests/safety/test_site_rebuild.py::test_load_before_the_rollback_check_does_not_change_the_owner`.
+- **Test:** `tests/safety/test_site_rebuild.py::test_load_before_the_start_does_not_change_the_owner`.
 - **Cost:** one optional field in a stored session.
 
 ## Given up
@@ -21,3 +21,5 @@ before its next `publish`.
 No rule separates the two. Take a snapshot of a running site, and start it offline. In one history nothing happened in between;
 in the other, a second process opened the name. The disk and the first process are identical in both. R17 asks to refuse it in
 the second. In the first, [Snapshots](../../docs/guarantees.md#snapshots) promises pending pulls and queued publications.
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

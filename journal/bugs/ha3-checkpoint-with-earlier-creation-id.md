@@ -26,3 +26,5 @@ In the simulator, the expected failure passed, as did the six checkpoint cases o
 
 It is not in 0.2.0, because it changes the protocol and came after the source's last full check. Its effect on the size limit
 of a report was not tested. Nor were hubs of an earlier release, which drop fields that they do not know, so that case would remain.
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

@@ -23,3 +23,5 @@ failure passed, but four tests failed in which the only live process must contin
 Both leave a disk with the unreported session S, and a report that names T. R17 gives the name to T in the first and to S in
 the second. Only clocks differ, and they order nothing (R3). An open that waits for a hub would
 [stop offline publications](si5-fenced-process-takes-over.md).
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

@@ -22,3 +22,5 @@ last copy fails. The expected failure is `test_discard_outlasts_the_drains_of_hu
 
 **Failed attempt:** the removal waited for a successful copy, also from a peer that no hub can dial. In that test, the first drain
 then did not end within the timeout. Only a new message from the leaving hub could hand over its reports.
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

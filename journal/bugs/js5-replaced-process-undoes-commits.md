@@ -1,4 +1,4 @@
-# JS5: a long-replaced process undid its successor's commits (partly open)
+# JS5: a long-replaced process undid its successor's commits
 
 - **Found by** a model tester, on real processes.
 - **Symptom:** 18 opens replaced a process, and the owner committed 4 segments. The site was rolled back and offline, and the
@@ -30,3 +30,5 @@ So does that of a process [beyond a report's 8 removals](ls1-removed-process-loa
 The second is not in 0.2.0, because it came after the source's last full check. It needs a snapshot that has the session
 and follows the check, so by reading it only narrows the bug. Agents of earlier releases and a rollback that a hub reveals
 after the check were not tested with it. Nothing was tried for the limit of 8 removals.
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

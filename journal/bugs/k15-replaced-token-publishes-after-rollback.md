@@ -15,3 +15,5 @@ The replaced token can still discard queued segments before the check. One attem
 undone: an offline site cannot tell a rollback from a restart, so it refused the documented discard after every offline
 restart, and `tests/safety/test_outbox.py` failed. The expected failure is in
 `tests/known_issues/test_withdrawn_credentials.py`.
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

@@ -1,4 +1,4 @@
-# LS2: a restart before the rollback check undoes an offline load (open)
+# LS2: a restart before the rollback check undoes an offline load
 
 - **Found by** a model tester, on real processes.
 - **Symptom:** 17 opens followed a snapshot. The site was rolled back and offline, a process loaded a checkpoint, and the site
@@ -19,3 +19,5 @@ By reasoning, a narrower rule has the same fault. These histories leave the same
 The load must win in the first, and the commit in the second, which it does today. A rule that skips nothing in the first
 repeats committed segments in the second. To order them, reports must name the unchecked loads that they follow, which is a
 protocol change.
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

@@ -13,6 +13,8 @@
 ## Still open
 
 A successor that loads a checkpoint before the check gets the site's rejections in its own cursor. If it is still running after the
-recovery, it presents them again. `tests/known_issues/test_unchecked_fence.py` shows that. Omitting other processes' rejections from
+recovery, it presents them again. `tests/safety/test_unchecked_fence.py` shows that. Omitting other processes' rejections from
 that cursor was not coded: by reading, a disk loss would then undo rightful ones despite a later checkpoint.
 Also by reading, a rejection remains if its process is too old for the report's 16 fenced sessions.
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

@@ -13,4 +13,6 @@
 ## Still open
 
 A rolled-back, offline site does not know of a removal since its snapshot, so it loads the cursor whole. The recovery drops the
-rejections and keeps the dots. No fix was coded for that. `tests/known_issues/test_unchecked_fence.py` shows it.
+rejections and keeps the dots. No fix was coded for that. `tests/safety/test_unchecked_fence.py` shows it.
+
+**Closed in 0.3.0** by [tickets and majority starts](../tickets.md), which replaced the code described here.

@@ -5,6 +5,6 @@
   an earlier process owned the name, or the new one counted as removed.
 - **Cause:** only the site's process knew that it had opened the session.
 - **Fix:** a session that was opened on an unchecked disk is also later if the report lacks it and lists an older one.
-- **Tests:** `test_open_before_the_rollback_check_fences_although_the_site_restarts` and
-  `test_successor_inherits_nothing_if_the_site_restarts_before_its_rollback_check`, in `tests/safety/`.
+- **Tests:** `test_open_before_the_start_fences_although_the_site_restarts` and
+  `test_successor_inherits_nothing_if_the_site_restarts_before_its_start`, in `tests/safety/`.
 - **Cost:** none. [HA1](ha1-second-restore-fences-owner.md) and [HA6](ha6-restart-forgets-open.md) corrected the rule.

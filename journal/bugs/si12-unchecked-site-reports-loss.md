@@ -5,6 +5,6 @@
   hub.
 - **Cause:** receipts were answered from the unchecked disk.
 - **Fix:** flushes and receipts wait for the check, except the receipts of publications to the running site process.
-- **Test:** `tests/simulation/test_unchecked_site.py::test_saved_segment_stays_saved_before_the_rollback_check`.
+- **Test:** `tests/simulation/test_unchecked_site.py::test_saved_segment_stays_saved_before_the_start`.
 - **Cost:** at a site that restarted offline, `flush()` times out even if nothing is queued, and `status` of an earlier
   receipt is unavailable.

@@ -8,6 +8,6 @@
   releases need no change.
 - **Rejected:** refusing the open, which `Agent()` needs before it can publish.
 - **Test:**
-  `tests/simulation/test_unchecked_site.py::test_agent_opened_before_the_rollback_check_resumes_from_the_mirrored_cursor`.
+  `tests/simulation/test_unchecked_site.py::test_agent_opened_before_the_start_resumes_from_the_mirrored_cursor`.
 - **Cost:** `state_dict()` of an agent that opened before the check waits for it. A stored session has one more,
   optional field.

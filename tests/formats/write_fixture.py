@@ -43,7 +43,7 @@ def populate_network(network):
     discarded_id = producer.publish(create_arrays(), "liver").segment_id
     run_cli("outbox", "discard", "--all", "--yes", "--kit", network.get_agent_kit(), expected_exit_code=None)
     network.sites[0].kill()
-    network.sites[0].start()  # The next publication precedes the rollback check.
+    network.sites[0].start()  # The next publication precedes the site's start.
     queued_id = producer.publish(create_arrays(), "liver").segment_id
     producer.commit()
     network.sites[0].kill()

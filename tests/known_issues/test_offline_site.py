@@ -13,7 +13,7 @@ def restart_site(world):
     world.run_coroutine(world.wait_until(lambda: world.site.node))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Restarted site: uploads wait for the rollback check")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Restarted site: uploads wait for the site's start")
 @pytest.mark.parametrize("world", [4], indirect=True)
 def test_restarted_site_saves_while_two_of_four_hubs_are_down(world):
     for hub in world.hubs[2:]:
@@ -24,7 +24,7 @@ def test_restarted_site_saves_while_two_of_four_hubs_are_down(world):
     assert receipt.status == "saved"
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="HI3: flush waits for the rollback check")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="HI3: flush waits for the site's start")
 def test_flush_of_saved_segments_returns_after_an_offline_restart(world):
     agent = world.open_agent()
     agent.publish(create_arrays(), "liver").wait()
@@ -33,7 +33,7 @@ def test_flush_of_saved_segments_returns_after_an_offline_restart(world):
     agent.flush(timeout=10)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HI3: each batch waits for the rollback check")
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="HI3: each batch waits for the site's start")
 def test_dataset_yields_batches_of_its_sample_after_an_offline_restart(world):
     pytest.importorskip("torch")
     from replayhub.adapters.torch import ReplayDataset
@@ -57,7 +57,7 @@ def test_offline_rejection_survives_the_loss_of_the_site_disk_and_the_process(wo
     assert [segment.id for segment in world.open_agent().pull()] == [kept_id]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: hubs refuse a suspended site's rollback check")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4: hubs refuse a suspended site's start")
 def test_suspended_site_delivers_its_cached_segments_after_a_restart(world):
     segment_ids = world.add_segments(1)
     list(world.open_agent("prefetcher").pull())

@@ -50,7 +50,7 @@ def test_session_from_an_unchecked_disk_continues_after_that_disk_is_lost(world)
     agent.commit()
 
 
-def test_open_before_the_rollback_check_fences_although_the_site_restarts(world):
+def test_open_before_the_start_fences_although_the_site_restarts(world):
     world.open_agent()
     world.site.take_backup()
     fenced_agent = world.open_agent()
@@ -91,7 +91,7 @@ def test_commit_at_a_site_outlasts_an_open_at_its_clone(world):
 
 
 def open_at_rolled_back_site_and_restart(world):
-    """Open `learner` before the rollback check of `world.site`, restart the site, and let it recover."""
+    """Open `learner` before the start of `world.site`, restart the site, and let it recover."""
     world.roll_back_site(offline_seconds=20)
     successor = world.open_agent()
     world.site.crash()

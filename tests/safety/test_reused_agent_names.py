@@ -44,7 +44,7 @@ def reject_and_commit(world):
 
 
 @pytest.mark.parametrize("should_rewind", [False, True])
-def test_successor_that_opens_before_the_rollback_check_inherits_nothing(world, should_rewind):
+def test_successor_that_opens_before_the_start_inherits_nothing(world, should_rewind):
     segment_ids = reject_and_commit(world)
     world.site.take_backup()
     world.call_node(world.site, RemoveAgent("learner"))
@@ -206,7 +206,7 @@ def test_unreported_session_of_a_successor_continues_after_a_restore(world, shou
     successor.commit()
 
 
-def test_successor_inherits_nothing_if_the_site_restarts_before_its_rollback_check(world):
+def test_successor_inherits_nothing_if_the_site_restarts_before_its_start(world):
     segment_ids = reject_and_commit(world)
     world.site.take_backup()
     world.call_node(world.site, RemoveAgent("learner"))

@@ -161,7 +161,7 @@ def test_rejections_that_a_checkpoint_merges_beyond_the_limit_stay_in_effect(wor
 
 @pytest.mark.parametrize("load_count", [1, 2])
 @pytest.mark.parametrize("has_successor", [False, True])
-def test_load_before_the_rollback_check_does_not_change_the_owner(world, load_count, has_successor):
+def test_load_before_the_start_does_not_change_the_owner(world, load_count, has_successor):
     agent = world.open_agent()
     checkpoint = agent.state_dict()
     world.site.take_backup()

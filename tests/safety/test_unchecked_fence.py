@@ -6,7 +6,7 @@ from replayhub import AgentFencedError
 from replayhub.transport.messages.safety import RemoveAgent
 
 
-def test_fenced_process_is_refused_before_the_rollback_check(world):
+def test_fenced_process_is_refused_before_the_start(world):
     agent = world.open_agent()
     checkpoint = agent.state_dict()
     world.site.take_backup()

@@ -12,7 +12,7 @@ from tests.harness.blocking_world import MIRROR_SECONDS
 from tests.harness.scripted_world import list_segment_ids
 
 
-def test_commit_before_the_rollback_check_covers_yielded_segments(world):
+def test_commit_before_the_start_covers_yielded_segments(world):
     agent = world.open_agent()
     world.site.take_backup()
     for _ in range(2):
@@ -24,7 +24,7 @@ def test_commit_before_the_rollback_check_covers_yielded_segments(world):
     assert not list(agent.pull())
 
 
-def test_agent_opened_before_the_rollback_check_resumes_from_the_mirrored_cursor(world):
+def test_agent_opened_before_the_start_resumes_from_the_mirrored_cursor(world):
     agent = world.open_agent()
     world.site.take_backup()
     world.add_segments(2)
@@ -36,7 +36,7 @@ def test_agent_opened_before_the_rollback_check_resumes_from_the_mirrored_cursor
     assert not list(agent.pull())
 
 
-def test_saved_segment_stays_saved_before_the_rollback_check(world):
+def test_saved_segment_stays_saved_before_the_start(world):
     agent = world.open_agent()
     world.site.take_backup()
     receipt = agent.publish(create_arrays(), "liver")
@@ -46,7 +46,7 @@ def test_saved_segment_stays_saved_before_the_rollback_check(world):
     agent.flush()
 
 
-def test_pruned_segment_stays_excluded_before_the_rollback_check(world):
+def test_pruned_segment_stays_excluded_before_the_start(world):
     reader, segment_ids = world.open_agent().create_reader(), world.add_segments(1)
     world.site.take_backup()
     world.apply_prune(segment_ids)
@@ -54,7 +54,7 @@ def test_pruned_segment_stays_excluded_before_the_rollback_check(world):
     assert reader.find_excluded(segment_ids) == set(segment_ids)
 
 
-def test_checkpoint_of_an_agent_opened_before_the_rollback_check_covers_the_mirrored_cursor(world):
+def test_checkpoint_of_an_agent_opened_before_the_start_covers_the_mirrored_cursor(world):
     agent = world.open_agent()
     world.site.take_backup()
     world.add_segments(2)
@@ -137,7 +137,7 @@ def test_rollback_that_no_hub_detects_does_not_fence_the_only_process(world):
     assert not [segment for segment in agent.pull() if not segment.redelivered]
 
 
-def test_dataset_yields_no_pruned_rows_before_the_rollback_check(world):
+def test_dataset_yields_no_pruned_rows_before_the_start(world):
     pytest.importorskip("torch")
     from replayhub.adapters.torch import ReplayDataset
 

@@ -26,7 +26,7 @@ class FindExcluded(Request[list[str]]):
 
     ids: SegmentIds
     agent: Name | None = None
-    may_be_incomplete: bool = False  # The site also answers before its rollback check, from its present disk.
+    may_be_incomplete: bool = False  # The site also answers before its start, from its present disk.
 
 
 class SampleSegments(Request[list[Delivery]]):
