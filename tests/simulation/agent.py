@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from replayhub.client.session import ClientSession
-from replayhub.errors import AgentFencedError, NotFoundError, SegmentPrunedError, UnavailableError
+from replayhub.errors import AgentFencedError, NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import Commit, CreateCheckpoint, GetDiskGeneration
 from replayhub.transport.messages.base import Upload
@@ -87,6 +87,7 @@ class SimulatedAgent:
             for delivery in batch.deliveries:
                 self._check_delivery(delivery)
             session.receive_batch(batch)
+            has_unread = False
             for delivery in [item for key, item in session.unyielded.items() if key not in session.published_ids]:
                 if self._generator.random() < abandon_probability:
                     return False
@@ -95,9 +96,13 @@ class SimulatedAgent:
                     session.mark_yielded(delivery.segment.id)
                 except SegmentPrunedError:
                     del session.unyielded[delivery.segment.id]
+                except UnreachableError:
+                    raise
+                except (NotFoundError, UnavailableError):  # R17: as in the client, it delays no later delivery.
+                    has_unread = True
             if batch.is_finished or not batch.deliveries:
                 self._world.counts["R17: segments pending"] += not batch.is_finished
-                return batch.is_finished
+                return batch.is_finished and not has_unread
 
     def _check_delivery(self, delivery):
         segment_id = delivery.segment.id
