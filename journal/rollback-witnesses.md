@@ -1,5 +1,7 @@
 # Which hubs a starting node must ask about its disk
 
+This is the design of 0.2.0. [Majority starts](quorum.md) and [the hubs' catch-up](hub-starts.md) have replaced it. Its proofs still explain why a hub must be complete.
+
 ## Problem
 
 One answer ended the rollback check, so a hub that had missed the later state let a snapshot pass (K7). The same check

@@ -1,5 +1,7 @@
 # EH3: Added hubs counted as failed witnesses
 
+[Majority starts](../quorum.md) have since replaced this fix: a hub that has never started is no voter. Its tests remain.
+
 - **Found by:** a model tester, on real processes.
 - **Symptom:** a restarted site neither saved nor delivered beside one dead and one joining hub, or two added hubs that
   had not started.

@@ -1,5 +1,7 @@
 # EH6: Beside a dead hub, restarted hubs list nothing
 
+With [majority starts](../hub-starts.md), a hub of four or more lists. The rest remains.
+
 - **Found by:** a model tester, on real processes.
 - **Symptom:** `list` and `prune --site` exited with 1, while `status` showed the hubs as ready and gave no cause.
 - **Cause:** a hub lists only once all others have answered its rollback check.

@@ -1,5 +1,7 @@
 # EH7: A rolled-back hub votes on cap prunes without its earlier vote
 
+[Q9](../hub-starts.md#cap-votes-q9) has since replaced the fix for four or more voters. The case of three remains.
+
 - **Found by:** a model tester, by reading. A model developer showed the forgotten vote in the simulator, but no second
   prune.
 - **Cause:** an unconfirmed hub voted. With an uninformed hub, it can select other victims for an excess that is already

@@ -1,5 +1,7 @@
 # FH2: an added hub that has not started stalls listings and site recoveries
 
+[Majority starts](../quorum.md) have since fixed the listings and the sites' recoveries, whose tests are in `tests/simulation/test_unstarted_hubs.py`. The rest is part of EH6.
+
 - **Found by** a model tester, on real processes. The fixes of K7 and EH4 caused it. It is open.
 - **Symptom:** after `hub add` without a start, and a restart of another hub, that hub listed nothing, a rebuilt site
   stayed in recovery, and `hub remove --dead` of the added hub needed `--abandon-last-copies`.

@@ -1,5 +1,7 @@
 # HA4: a hub that was down during `hub add` awaits the unstarted hub
 
+[Majority starts](../quorum.md) have since fixed the listings and the sites' recoveries, whose tests are in `tests/simulation/test_unstarted_hubs.py`. The rest is part of EH6.
+
 - **Found by** a model tester, on real processes.
 - **Symptom:** that hub listed nothing until the added one started, although the manual promised otherwise.
 - **Cause:** only a hub that had passed its rollback check could safely store a gate.

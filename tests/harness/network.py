@@ -114,7 +114,7 @@ class Network(LocalNetwork):
             yield
 
     def wait_until_connected(self):
-        """Wait until every link to a hub is up, and every hub has completed its rollback check.
+        """Wait until every link to a hub is up, and every hub has caught up with all others.
 
         A ready node may still be backing off from a hub that started later, and then acts as if that hub were down.
         """

@@ -9,7 +9,7 @@ from replayhub.transport.messages.retention import PrepareCapPrune
 from replayhub.transport.messages.status import ListSegments
 from tests.simulation.test_hub_clones import run_clone
 from tests.simulation.test_rollback_witnesses import restart_machines, roll_back_hub_behind_prune
-from tests.simulation.test_unconfirmed_hubs import add_hub, roll_back_hub
+from tests.simulation.test_unconfirmed_hubs import roll_back_hub
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K7: an unconfirmed hub serves sites")
@@ -73,36 +73,3 @@ def test_rolled_back_hub_does_not_deny_its_vote_for_a_cap_prune(world):
     roll_back_hub(world, restored_hub)
     with contextlib.suppress(UnavailableError):
         assert world.call_node(restored_hub, PrepareCapPrune((2, 1)), uninformed_hub.name).accepted_ids == victim_ids
-
-
-def test_site_recovers_after_a_hub_restart_beside_an_unstarted_hub(world):
-    world.open_agent()
-    add_hub(world, "added-1")
-    world.advance_time(5)
-    restart_machines(world, world.hubs[:1])
-    world.site.replace_disk()
-    restart_machines(world, [world.site])
-    world.site.node.check_ready()
-
-
-def test_hub_that_was_down_during_an_addition_lists_beside_the_unstarted_hub(world):
-    world.hubs[2].crash()
-    add_hub(world, "added-1")
-    restart_machines(world, [world.hubs[2]])
-    world.call_node(world.hubs[2], ListSegments())
-
-
-def test_hubs_that_restart_together_list_beside_an_unstarted_hub(world):
-    add_hub(world, "added-1")
-    world.advance_time(5)
-    restart_machines(world, world.hubs[:2])
-    world.call_node(world.hubs[0], ListSegments())
-
-
-def test_site_recovers_beside_a_dead_and_an_unstarted_hub(world):
-    world.open_agent()
-    world.hubs[2].crash()
-    add_hub(world, "added-1")
-    world.site.replace_disk()
-    restart_machines(world, [world.site])
-    world.site.node.check_ready()

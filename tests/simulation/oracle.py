@@ -52,7 +52,7 @@ class Oracle:
         self.confirmed_pruned_ids = set()  # A hub has reported that a majority stores their prunes.
         self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
         self.unproven_counts = Counter()  # By site name: the recoveries of disks without a known loss (Q7).
-        self.unconfirmed_end_times = {}  # By node name: when its latest rollback check ended, or infinity.
+        self.unconfirmed_end_times = {}  # By node name: when it last became complete, or infinity.
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.
         self.has_unrepaired_loss = False
         self._world = world

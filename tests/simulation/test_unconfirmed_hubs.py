@@ -1,4 +1,4 @@
-"""A hub whose rollback check lacks answers is no evidence, and an added hub is not a failed one (R11)."""
+"""A hub that is not complete is no evidence, and an added hub is not a failed one (R11)."""
 
 import asyncio
 from unittest import mock

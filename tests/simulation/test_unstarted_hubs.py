@@ -3,6 +3,7 @@
 import pytest
 
 from replayhub.transport.messages.admin import RemoveHub
+from replayhub.transport.messages.status import ListSegments
 from tests.harness import publish_saved
 from tests.simulation.test_rollback_witnesses import restart_machines
 from tests.simulation.test_unconfirmed_hubs import add_hub, roll_back_hub
@@ -63,3 +64,36 @@ def test_added_hub_replaces_two_hubs_that_were_lost_before_its_start(world):
         world.call_node(survivor, RemoveHub(hub.name, is_dead=True, abandon_last_copies=True))
     world.advance_time(15)
     assert added_hub.node.is_ready
+
+
+def test_site_recovers_after_a_hub_restart_beside_an_unstarted_hub(world):
+    world.open_agent()
+    add_hub(world, "added-1")
+    world.advance_time(5)
+    restart_machines(world, world.hubs[:1])
+    world.site.replace_disk()
+    restart_machines(world, [world.site])
+    world.site.node.check_ready()
+
+
+def test_hub_that_was_down_during_an_addition_lists_beside_the_unstarted_hub(world):
+    world.hubs[2].crash()
+    add_hub(world, "added-1")
+    restart_machines(world, [world.hubs[2]])
+    world.call_node(world.hubs[2], ListSegments())
+
+
+def test_hubs_that_restart_together_list_beside_an_unstarted_hub(world):
+    add_hub(world, "added-1")
+    world.advance_time(5)
+    restart_machines(world, world.hubs[:2])
+    world.call_node(world.hubs[0], ListSegments())
+
+
+def test_site_recovers_beside_a_dead_and_an_unstarted_hub(world):
+    world.open_agent()
+    world.hubs[2].crash()
+    add_hub(world, "added-1")
+    world.site.replace_disk()
+    restart_machines(world, [world.site])
+    world.site.node.check_ready()

@@ -4,8 +4,7 @@ Suspensions, resumptions, invitations, schemas and additions of hubs apply in th
 at hubs that missed an earlier one or have a wrong clock. Commands record that order in `admin.toml.versions/` beside
 the kit, so the operator's clock may be wrong too. If two commands do not share that directory, and no hub has seen both
 changes, their hosts' clocks order them. A command that cannot write it makes its change, but exits with 1 unless all
-hubs answer, or all but one are ready, and have completed their rollback checks. A hub refuses a request that a later
-one has overtaken.
+hubs answer, or all but one are ready and complete (R11). A hub refuses a request that a later one has overtaken.
 """
 
 import logging

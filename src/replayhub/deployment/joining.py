@@ -87,8 +87,8 @@ def _check_credential_is_current(client: NetworkClient, hub_name: str, site_name
         )
     if not survey.is_complete or hub_name not in survey.by_hub:
         raise UnavailableError(
-            f"--keep-cursors needs all hubs but one, including {hub_name}. Unreachable, not ready or without a "
-            f"complete rollback check: {', '.join(survey.unverified_names)}. Nothing was changed."
+            f"--keep-cursors needs all hubs but one, including {hub_name}. Unreachable, not ready or not yet "
+            f"caught up with every hub: {', '.join(survey.unverified_names)}. Nothing was changed."
         )
 
 

@@ -1,8 +1,8 @@
 """A hub's start, and its recovery from an empty, old or damaged disk (R11, R12).
 
-Until its rollback check is complete, a hub lists only if it has read a majority, finishes no drain, and is no evidence
-for skipping a hub in `hub remove --dead`, a recall or a site's recovery. `status` names the hubs that it awaits. Once
-one peer has answered, it saves, syncs and serves segments to sites. Once all but one have, it votes on cap prunes.
+Until it is complete (`hub/catalog/catch_up.py`), a hub lists only if it has read a majority, finishes no drain, and is
+no evidence for skipping a hub in `hub remove --dead`, a recall or a site's recovery. `status` names the hubs that it
+awaits. Once one peer has answered, it saves, syncs and serves segments to sites.
 
 A hub takes the records that no peer supplies from `damaged.db`, if their own checksums match. It ends its recovery only
 once it has every record that this file held, or, if the file does not show that, once it has caught up with peers of

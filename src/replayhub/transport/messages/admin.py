@@ -100,7 +100,7 @@ class RemoveHub(Request[Empty]):
     reason: Reason = DEFAULT_REASON
     allow_shrink: bool = False
     abandon_last_copies: bool = False  # With `is_dead`, skips the proof that every segment has a copy elsewhere.
-    assume_no_rollback: bool = False  # With `is_dead`, that proof needs no answer of the dead hub to a rollback check.
+    assume_no_rollback: bool = False  # With `is_dead`, the other hubs need not have caught up with the dead one.
 
 
 class CancelDrain(Request[Empty]):
