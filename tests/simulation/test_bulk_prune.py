@@ -33,3 +33,22 @@ def test_prune_keeps_a_bounded_window_of_records_in_flight():
         assert hub.query("SELECT count(*) FROM id_index") == [(len(segment_ids),)]
 
     run_script(run_scenario)
+
+
+def test_concurrent_batches_share_one_window_between_nearby_hubs():
+    async def run_scenario(world):
+        hub, segment_ids = world.hubs[0], list(map(get_id, range(600)))
+        catalog, pending_counts = hub.node.catalog, []
+        world.network.latency_seconds = 0.001
+        for link in hub.node.links:
+            link.round_trip_samples.extend([0.002] * 5)
+        prunes = asyncio.gather(*(world.prune_segments(hub, segment_ids[index::2]) for index in range(2)))
+        while not prunes.done():
+            pending_counts.append(count_missing(catalog.vector.heads, catalog.pending_heads))
+            await asyncio.sleep(0.001)
+        await prunes
+
+        assert catalog.look_up(segment_ids).prunes.keys() == set(segment_ids)
+        assert max(pending_counts) == 1
+
+    run_script(run_scenario)

@@ -19,8 +19,9 @@ The command has further reasons to fail:
 import contextlib
 import itertools
 import math
+import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import cast
 
 import apsw
@@ -45,6 +46,7 @@ from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, R, Request
 from replayhub.transport.messages.status import ListSegments, SegmentEntry, SegmentFilter
 
 PROPAGATION_TIMEOUT_SECONDS = 2.0
+CONCURRENT_BATCH_COUNT = 3  # One batch alone leaves a hub waiting for its distant peer two thirds of the time.
 
 
 class PrunePreview(msgspec.Struct):
@@ -83,7 +85,7 @@ class SegmentIdSet:
         self._database.execute("INSERT OR IGNORE INTO ids VALUES (?)", (segment_id,))
         return bool(self._database.changes())
 
-    def iterate_batches(self) -> Iterator[list[str]]:
+    def iterate_batches(self) -> Generator[list[str], None, None]:
         rows = self._database.execute(f"SELECT id FROM ids ORDER BY {self._order_column}")
         segment_ids = (cast("str", row[0]) for row in rows)
         while batch := list(itertools.islice(segment_ids, MAX_BATCH_ID_COUNT)):
@@ -134,15 +136,33 @@ class PrunePlan:
 
     def prune_segments(self, reason: str) -> None:
         """R2: the hub answers each request only once its records are on two hubs, so on return all are in effect."""
-        pruned_count = 0
-        for batch in self._segment_ids.iterate_batches():
-            summary = f"{pruned_count:,} of {self.preview.count:,} segments are confirmed as pruned."
-            self._show_progress(summary)
+        batches, lock = self._segment_ids.iterate_batches(), threading.Lock()
+        confirmed_counts: list[int] = []
+
+        def describe_progress() -> str:
+            return f"{sum(confirmed_counts):,} of {self.preview.count:,} segments are confirmed as pruned."
+
+        def take_batch() -> list[str] | None:
+            with lock:
+                self._show_progress(describe_progress())
+                return next(batches, None)
+
+        def send_batches(_sender_name: str) -> None:
             try:
-                self._hub.send_change(PruneSegments(batch, reason))
-            except UnavailableError as error:
-                raise UnavailableError(f"{summary} The next batch failed: {error} Run the command again.") from error
-            pruned_count += len(batch)
+                while batch := take_batch():
+                    self._hub.send_change(PruneSegments(batch, reason))
+                    confirmed_counts.append(len(batch))
+            finally:
+                with lock:
+                    batches.close()  # After a failure, the other senders start no further request.
+
+        for error in run_for_each(
+            list(map(str, range(CONCURRENT_BATCH_COUNT))), send_batches, math.inf
+        ).errors.values():
+            if not isinstance(error, UnavailableError):
+                raise error
+            message = f"{describe_progress()} The next batch failed: {error} Run the command again."
+            raise UnavailableError(message) from error
 
 
 def catch_up_catalog(hub: HubConnection) -> str | None:

@@ -1,5 +1,6 @@
 """Requests that list, prune or audit the catalog."""
 
+import asyncio
 import contextlib
 from collections.abc import Callable
 
@@ -47,6 +48,7 @@ class CatalogRequests:
         self._author = author
         self._sync = sync
         self._has_checkpoint = False
+        self._bulk_prune_lock = asyncio.Lock()
 
     async def handle_list(self, _principal: Principal, request: ListSegments) -> SegmentPage:
         self._check_may_list()
@@ -69,8 +71,11 @@ class CatalogRequests:
         window_size = min(
             max(int(round_trip_seconds * PRUNED_IDS_PER_SECOND), MIN_PRUNE_WINDOW_SIZE), MAX_PRUNE_WINDOW_SIZE
         )
-        # R2: this returns only once each ID has a prune in effect, which is on two hubs.
-        return await self._author.publish_prunes(request.ids, principal.name, request.reason, window_size)
+        # Near its peers, a hub has no round trips to fill, and concurrent batches would only delay uploads.
+        is_serial = len(request.ids) > window_size and window_size < MAX_PRUNE_WINDOW_SIZE // 2
+        async with self._bulk_prune_lock if is_serial else contextlib.nullcontext():
+            # R2: this returns only once each ID has a prune in effect, which is on two hubs.
+            return await self._author.publish_prunes(request.ids, principal.name, request.reason, window_size)
 
     async def handle_get_propagation(self, _principal: Principal, _request: GetPrunePropagation) -> Propagation:
         prune_heads, site_heads = self._catalog.get_heads(Kind.PRUNE), self._sync.site_heads
