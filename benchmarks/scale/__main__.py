@@ -50,6 +50,7 @@ SCENARIOS = {
     "prune-latency": prune.run_latency_scenario,
     "prune-wan": prune.run_wan_scenario,
     "cap-lag": cap_lag.run_scenario,
+    "cap-restart": cap_lag.run_restart_scenario,
     "cap-start": cap_lag.run_start_scenario,
     "prune-space": prune.run_space_scenario,
 }

@@ -74,6 +74,29 @@ def run_scenario(scale: Scale, _duration_seconds: float) -> None:
 
 
 @pause_replica_checks()
+def run_restart_scenario(scale: Scale, duration_seconds: float) -> None:
+    """Time the first cap prune of hubs that build their usage index, and then of hubs that load it."""
+    live_bytes = sum(len(history.get_content(number)) for number in range(scale.segment_count))
+    with create_network(scale) as network:
+        hubs = network.list_nodes("hub")
+        cap_bytes = round(live_bytes / 2 / compute_limit({hub.name: 1 for hub in hubs}))
+        for hub in hubs:
+            hub.config_path.write_text(f'storage_cap = "{cap_bytes} B"\n{hub.config_path.read_text()}')
+        for name in "first start", "restart":
+            with report_duration(f"{name} until 1,000 segments are pruned"):
+                for hub in hubs:
+                    hub.start("--allow-shrink")
+                for hub in hubs:
+                    hub.wait_until_ready()
+                limit = get_status(hubs[0]).segment_count - 1000
+                wait_until(lambda limit=limit: get_status(hubs[0]).segment_count <= limit, "cap prunes", 0.5)
+            time.sleep(duration_seconds)
+            report_figure("hubs' peak resident memory", max(map(read_peak_megabytes, hubs)), "MB")
+            for hub in hubs:
+                hub.stop()
+
+
+@pause_replica_checks()
 def run_start_scenario(scale: Scale, duration_seconds: float) -> None:
     """Time saves in consecutive phases, from the start of hubs that must build their usage index."""
     with create_network(scale) as network:
