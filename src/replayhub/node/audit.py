@@ -9,6 +9,7 @@ slice of records that each entry names, and searches only for the slices whose r
 """
 
 import asyncio
+import itertools
 import logging
 import random
 from collections import Counter, defaultdict
@@ -67,12 +68,19 @@ async def compute_range_hashes(catalog: Catalog, request: GetRangeHashes) -> lis
     for first, last in request.ranges:
         if not (catalog.is_in_effect(Dot(request.stream, first)) and catalog.is_in_effect(Dot(request.stream, last))):
             raise UnavailableError(f"Sequences {first} to {last} of stream {request.stream} have not arrived here.")
-        hasher = blake3()
+        contents: list[bytes | str | None] = []
         async for positions in _iterate_slices(catalog, request.stream, first, last, HASH_SLICE_ID_COUNT):
-            bodies = catalog.read_intact(positions)
-            hasher.update(msgspec.msgpack.encode([bodies.get(position, "damaged") for position in positions]))
-        hashes.append(hasher.digest(8))
+            contents += _list_contents(catalog.read_intact(positions), positions)
+        hashes.append(_hash_contents(contents))
     return hashes
+
+
+def _list_contents(bodies: rows.Bodies, positions: range) -> list[bytes | str | None]:
+    return list(map(bodies.get, positions, itertools.repeat("damaged")))
+
+
+def _hash_contents(contents: list[bytes | str | None]) -> bytes:
+    return blake3(msgspec.msgpack.encode(contents)).digest(8)
 
 
 def read_records(catalog: Catalog, request: GetRecords) -> RecordsResponse:
@@ -147,16 +155,19 @@ class CatalogAuditor:
         """Audit and repair the page at `start`. Return the numbers of checked, faulty and unconfirmed records."""
         stream, first = start
         last = min(self._catalog.vector.heads[stream], first + _count_records(stream, PAGE_ID_COUNT) - 1)
-        fault_count = 0
+        fault_count, contents = 0, []
         async for positions in _iterate_slices(self._catalog, stream, first, last, SLICE_ID_COUNT):
             bodies = self._catalog.read_intact(positions)
+            contents += _list_contents(bodies, positions)
             index_sum = self._index_sums.pop(positions.start, None) if may_use_sums else None
             unindexed = self._find_unindexed(get_kind(stream), bodies, index_sum)
             await self._catalog.restore_records(unindexed)
             fault_count += len(positions) - len(bodies) + len(unindexed)
         if fault_count:
             await self.repair_damaged_rows()
-        dots = await self._compare_with_any_hub(stream, (first, last))
+        dots = await self._compare_with_any_hub(
+            stream, (first, last), None if fault_count else _hash_contents(contents)
+        )
         unconfirmed_count = last - first + 1 if dots is None else 0
         while dots:
             repaired_count, undecided_count = await self._resolve_differences(dots[:REPAIR_BATCH_SIZE])
@@ -201,26 +212,33 @@ class CatalogAuditor:
         indexed = set(self._catalog.id_index.search(self._catalog.database, segment_ids))
         return {position: bodies[position] for segment_id, position in entries if (segment_id, position) not in indexed}
 
-    async def _compare_with_any_hub(self, stream: int, root: Range) -> list[Dot] | None:
+    async def _compare_with_any_hub(self, stream: int, root: Range, root_hash: bytes | None) -> list[Dot] | None:
         """Return the dots that differ, or None if there are other hubs and no comparison with them succeeds."""
         for _ in range(2):  # The newest records of `root` may still be on their way to the other hubs.
             failed_links: list[HubLink] = []
             while links := [link for link in self._links.list_reachable() if link not in failed_links]:
                 link = self._generator.choice(links)
-                if (dots := await self._find_differences(link, stream, root)) is not None:
+                if (dots := await self._find_differences(link, stream, root, root_hash)) is not None:
                     return dots
                 failed_links.append(link)
             await asyncio.sleep(RETRY_SECONDS if failed_links else 0)
         return None if list(self._links) else []
 
-    async def _find_differences(self, link: HubLink, stream: int, root: Range) -> list[Dot] | None:
-        """Return None if the hub does not answer, or has not received all of `root` yet."""
+    async def _find_differences(
+        self, link: HubLink, stream: int, root: Range, root_hash: bytes | None
+    ) -> list[Dot] | None:
+        """Return None if the hub does not answer, or has not received all of `root` yet.
+
+        `root_hash` is this node's, if it has just read all of `root`.
+        """
         dots, level = [], [root]
         while level:
             request = GetRangeHashes(stream, level)
             remote_hashes = (await call_each([link], request)).get(link.name)
             if remote_hashes is None or len(remote_hashes) != len(level):
                 return None
+            if remote_hashes == [root_hash]:
+                break
             pairs = zip(level, await compute_range_hashes(self._catalog, request), remote_hashes, strict=True)
             differing = [span for span, local_hash, remote_hash in pairs if local_hash != remote_hash]
             dots += [Dot(stream, first) for first, last in differing if first == last]
