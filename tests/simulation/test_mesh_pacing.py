@@ -129,3 +129,16 @@ def test_frequent_adds_share_syncs_and_no_save_waits_for_a_pause():
         assert max(durations) < 0.08  # A pause lasts 0.18 s.
 
     run_mesh(run_scenario, 0, HUB_COUNT, 1)
+
+
+def test_site_polls_a_hub_whose_unavailable_segments_have_changed():
+    async def run_scenario(world):
+        await asyncio.sleep(4)
+        link = world.sites[0].node.mirror.rank_hubs()[-1]
+        state = link.state
+        await world.wait_until(lambda: link.state is not state)
+        world.machines[link.name].node.replicas.index.count_missing = lambda *_partners: 1
+        await asyncio.sleep(4)  # The next paced poll is at least 8 s away.
+        assert link.state.unavailable_count == 1
+
+    run_mesh(run_scenario, 0, HUB_COUNT, 1)
