@@ -100,6 +100,9 @@ def test_restarted_hub_copies_no_report_that_it_has():
         await asyncio.sleep(12)
         for site in world.sites:
             site.crash()
+        await asyncio.sleep(1)
+        for hub in world.hubs:  # One may have missed a site's last report.
+            await hub.node.report_copier.restore_reports()
         messages, hub = [], world.hubs[0]
         world.observe_messages(lambda item: isinstance(item, CopySiteReport) and messages.append(item))
         hub.crash()
