@@ -57,3 +57,75 @@ Those notifications now come at most every 0.2 s. The gain was not measured by i
 between each pair of hubs every second while saves go on: the heartbeat, `SwapDiskState` and `ExchangeDiskEvidence`. With 24 hubs they are
 1,535 of the 1,794. The last two could travel inside a sync, which would change the rollback check's timing and was not tried. Real processes
 were not run with 24 hubs, so the target of 30 ms is not shown, and 83 ms with 12 makes it unlikely.
+
+## Third attempt: 24 hubs and 200 sites as real processes
+
+`python -m benchmarks.scale growth --hubs 24` on a 32-core virtual machine, one run for each row. The host delayed its CPUs for 150, 1,850, 820
+and 13 s in these runs, so the second and third rows overstate their times. Other changes landed in between: the third row has no rollback
+check of hubs, and the fourth none of sites.
+
+| | Start of all nodes | A hub's CPU at 4.2 saves a second | Reports a second | Save p50 and maximum |
+|---|---|---|---|---|
+| Before | 75 s | 48 to 53% | 960, computed | 155 to 258, 917 ms |
+| Report stamps, rotating reports, paced retries | 155 s | Timed out | | |
+| Also: a site delays its disk inquiry; pauses between polls | 32 s | 31 to 36% | 120 to 180 | 129 to 645, 2,010 ms |
+| Also: checks of replicas are paced, and saves expedite polls | 36 s | 31 to 35% | 100 to 130 | 87 to 93, 175 ms |
+
+The last two runs verified all 14,925 deliveries. In the last, `status` took 1.1 s, and with three hubs down a site restarted in 0.7 s and a
+hub in 1.1 s. A hub had at most 1,330 descriptors. Provisioning takes 2.5 s. `benchmarks.rounds --profile growth --scale 0.001 --loopback`
+with 750 agents verified 44,940 deliveries in the second and the third state, with a turnaround p99 of 12.6 and 2.9 s.
+
+What grew with the network:
+
+- **Copies of reports.** A starting hub asked each peer for each site's report: 24 x 23 x 200 = 110,400 requests. It now lists a peer's
+  stamps in one request, and copies only later reports. We expected that to be the start's storm. The second row shows that it was not the only one.
+- **Disk inquiries.** Each starting site's inquiry passed between all pairs of hubs with all its answers, up to ten times a second. We found this by
+  reading the code, and a delay ended the storm. The sites' rollback check has since been deleted.
+- **Routine reports.** A busy site sent one to each hub every 5 s, and each was a commit. They now rotate over the hubs, three at a time.
+  Readers take the latest of any hub. Always the same three would lose a minute of commits with those hubs; rotation loses 5 s more.
+- **Polls of unfollowed hubs** are up to 33 s apart instead of 11. A site polls one at once if its best hub cannot reach it or reports other counts of
+  unavailable segments. The cost: a cut between only that site and that hub is noticed that much later.
+- **Retries** of a site's pings and catch-up polls, of a hub's first read, and of its checks of replicas slow down by the factor *H* / 6.
+- **Syncs for frequent adds.** A hub has a budget of 50 responses with adds a second, and beyond it tells its peers to pause. The requester
+  pauses, not the responder: a held poll's vector grows stale, so all 23 peers would send the same records.
+
+The pause by itself, in the simulator with 10 hubs, round trips of 2 ms and three clients that save as fast as they can:
+
+| | Hubs' syncs for a save | Saves in 2 s | Slowest save |
+|---|---|---|---|
+| No pause | 9.5 | 484 | 22 ms |
+| Pause | 8.7 | 136 | 182 ms |
+| **Pause, except while a save awaits that hub's add** | 3.5 | 429 | 26 ms |
+
+With round trips of 88 ms and 6 hubs, the delay from "saved" until every site lists the segment did not change at 20 and 80 saves a second (p50 110 and
+120 ms). With 24 hubs and 4 saves a second, `simulated_mesh` now counts 821 requests a second instead of 1,794, mostly because the disk states are gone. The delay is
+30 ms at p50 and at most 90 (before: 60 and 190), and 220 and 350 ms after the origin vanishes (before: 225 and 280).
+
+Twelve real hubs on 4 shared cores could not separate the changes: all hubs' CPU for a save was 46 and 59 ms as chosen, 38 and 67 ms without
+pauses, and 44 and 54 ms without paced checks. Starved hubs hardly reach the budget.
+
+| `mesh` on the 32 cores | A hub's CPU, idle and at 4 saves a second | Saves a second | All hubs' CPU for each | Requests for each |
+|---|---|---|---|---|
+| 24 hubs before, disk, 48 clients | 21, 52% | 126 | 195 ms | |
+| 24 hubs with pauses, disk, 48 clients | 10, 16% | 121 | 142 ms | 13.9 syncs, 4.9 surveys, 6.3 others |
+| 24 hubs as chosen, tmpfs, 192 clients | 10, 16% | 391 | 54 ms | 4.2 syncs, 0.6 surveys, 4.2 others |
+| 6 hubs as chosen, tmpfs, 48 clients | 3, 11% | 195 | 34 ms | 1.7 syncs, 0.3 surveys, 3.8 others |
+
+**What stands in the way** of 30 ms with 24 hubs, and of 600 saves a second with 6, which allows 10 ms. A save costs 34 ms with 6 hubs, and few of its
+requests are syncs. It is stored three times, because the receiving hub is seldom a home, and one copy is then hashed, vouched for and deleted.
+A profile of two saturated hubs of 6 (`py-spy --gil`, on shared cores) is flat:
+
+| Share of the samples | |
+|---|---|
+| Handing work to a thread (`ThreadPoolExecutor.submit`) | 8% |
+| Handing a response to the server's threads, and starting to read a body | 11% |
+| Commits, without their fsync | 8% |
+| Syncs, on both sides, without their transport and commits | 8% |
+| Checks, vouches and moves | 6% |
+
+By `perf`, 55% of a hub's time is the interpreter and 19% the kernel. An empty `Ping` costs about 0.9 ms at the client and 1.3 ms at the server, with four
+thread switches at the client. Reading the response in one call saved 0.3 ms, but would remove the bound on its size. So the targets need several saves
+in one request, or sites that upload to a home, and not a cheaper catalog.
+
+An idle hub still makes and answers *H* - 1 heartbeats a second, which is the 7% between 6 and 24 hubs. Longer polls, with a few monitors for each hub,
+were not built: a silent failure would take 4 s instead of 2.5 to be known everywhere, and read barriers wait for the next sync with each member.
