@@ -94,8 +94,8 @@ All three collapses have one form: **a controller shrank for a delay that it had
 2. The send window shrank whenever pings were 15 ms late, which on these machines they always are, down to less than a round trip
    of the latest rate. One hub ended at 10 MB/s. The floor now follows the highest rate of the last 30 s of backlog.
 3. Between busy hubs even a 64 kB range took 0.25 to 0.5 s, against a target of 0.2. Second copies and cache fills ended with windows
-   under 1 MB. The target is now 0.6 s at hubs, and for a site's uploads while it downloads. **A foreign delay above 0.6 s would
-   still empty these windows.** A floor from the measured rate would be more general, and was not built.
+   under 1 MB. The target is now 0.6 s at hubs, and for a site's uploads while it downloads. A foreign delay above 0.6 s still
+   emptied these windows in these runs. The planner now [measures and subtracts it](restored-tests.md#a-delay-that-the-window-did-not-cause).
 
 ## Wrong guesses
 
