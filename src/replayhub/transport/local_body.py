@@ -22,6 +22,7 @@ from concurrent.futures import ThreadPoolExecutor
 from blake3 import blake3
 
 from replayhub.errors import NotFoundError, UnreachableError
+from replayhub.segment.header import MAX_HEADER_BYTES
 from replayhub.store.blocks import BLOCK_BYTES, allocate_block
 from replayhub.store.volume import Chunk
 from replayhub.transport.service import INACTIVITY_TIMEOUT_SECONDS
@@ -146,12 +147,16 @@ async def read_local_body(connection: socket.socket, size: int) -> AsyncGenerato
         return block[:0]
 
     loop, reads = asyncio.get_running_loop(), deque[asyncio.Future[memoryview]]()
-    offsets = iter(range(0, size, BLOCK_BYTES))
+    # The header comes first, so that the egress record is synced while the rest arrives.
+    offsets = itertools.chain([0, min(size, MAX_HEADER_BYTES)], range(BLOCK_BYTES, size, BLOCK_BYTES), [size])
+    lengths = (stop - start for start, stop in itertools.pairwise(offsets) if start < stop)
     with ThreadPoolExecutor(1, "local-body") as executor:
         try:
-            for _ in range(0, size, BLOCK_BYTES):
-                for offset in itertools.islice(offsets, READ_AHEAD_BLOCK_COUNT - len(reads)):
-                    reads.append(loop.run_in_executor(executor, read_block, min(BLOCK_BYTES, size - offset)))
+            while True:
+                for length in itertools.islice(lengths, READ_AHEAD_BLOCK_COUNT - len(reads)):
+                    reads.append(loop.run_in_executor(executor, read_block, length))
+                if not reads:
+                    return
                 if not (block := await reads.popleft()):
                     raise UnreachableError("The request body stopped before its end.")
                 yield block
