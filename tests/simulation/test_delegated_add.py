@@ -92,7 +92,7 @@ def test_hub_without_a_copy_creates_no_add(had_copy):
             )
             del receiver.disk.durable.names[upload.id]
         with pytest.raises(UnavailableError, match="no second copy"):
-            await world.create_channel(receiver, sender.name).call(CreateAdd(upload), 60)
+            await world.create_channel(receiver, sender.name).call(CreateAdd(upload), 2)
         assert not list_segment_ids(receiver)
         assert not list_authors(world)
 

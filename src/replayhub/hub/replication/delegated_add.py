@@ -8,7 +8,7 @@ request costs only time or a duplicate add, as a repeated upload does.
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Container
 
 from replayhub.catalog.catalog import Catalog
 from replayhub.concurrency import Signal, cancel_tasks
@@ -21,7 +21,8 @@ from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.replication import CreateAdd, CreatedAdd
 from replayhub.transport.service import Principal
 
-COPY_WAIT_SECONDS = 10.0  # For the second copy, from the end of the first.
+START_WAIT_SECONDS = 1.0  # For the first range of the second copy.
+COPY_WAIT_SECONDS = 10.0  # For its remainder.
 ADD_WAIT_SECONDS = 0.5  # For the add, from the end of both copies, in addition to two round trips.
 MAX_REMEMBERED_COPY_COUNT = 256
 
@@ -66,7 +67,8 @@ class AddDelegation:
 class DelegatedAddWriter:
     """The second hub's side."""
 
-    def __init__(self, replicas: ReplicaStore, author: RecordWriter) -> None:
+    def __init__(self, replicas: ReplicaStore, author: RecordWriter, incoming_ids: Container[str]) -> None:
+        self._incoming_ids = incoming_ids
         self._replicas = replicas
         self._author = author
         self._headers: dict[tuple[str, int], SegmentHeader] = {}  # Of recent copies by ID and file size, oldest first.
@@ -82,7 +84,10 @@ class DelegatedAddWriter:
     async def handle_create_add(self, _principal: Principal, request: CreateAdd) -> CreatedAdd:
         upload = request.upload
         key = upload.id, upload.size
-        await self._changed.wait_until(lambda: key in self._headers, COPY_WAIT_SECONDS)
+        # A request for a copy that went to another hub must not delay this hub's stop.
+        if not await self._changed.wait_until(lambda: key in self._headers, START_WAIT_SECONDS):
+            timeout_seconds = COPY_WAIT_SECONDS if upload.id in self._incoming_ids else 0.0
+            await self._changed.wait_until(lambda: key in self._headers, timeout_seconds)
         # The header may be from an earlier upload, whose copy has been evicted or found damaged since.
         if (header := self._headers.pop(key, None)) is None or not self._replicas.list_held([upload.id]):
             raise UnavailableError(f"This hub has stored no second copy of {upload.id} with {upload.size} bytes.")

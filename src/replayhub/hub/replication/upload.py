@@ -40,7 +40,7 @@ class _TimedBody:
 
 class UploadReceiver:
     def __init__(self, node: Node, replicas: ReplicaStore, author: RecordWriter, moves: MoveQueue) -> None:
-        self.delegated_adds = DelegatedAddWriter(replicas, author)
+        self.delegated_adds = DelegatedAddWriter(replicas, author, node.durable_files.incoming_ids)
         self._node = node
         self._replicas = replicas
         self._author = author
