@@ -92,7 +92,7 @@ normalized floats 280.
 
 The site's CPU is less from three agents on, and it is spent before the round ends. A peak's mean pull has 95 segments, which an
 agent would decode for 4 s. So the site decodes. The agent's side was measured only in this experiment, not in a network. The price is
-the site's disk: 2.9 TB a day today, and 14 TB at the growth target. It is now the cause of the longest rounds; see below.
+the site's disk: 2.9 TB a day today, and 14 TB at the growth target. It was the cause of the longest rounds (see below), and [was replaced](decoding-agents.md).
 
 ## One machine, with limited links
 
