@@ -50,6 +50,19 @@ site takes nothing that it would have to merge.
 - A void report's removal made `start` apply again to a name that had been reused.
 - A report with a forged epoch made the running site adopt it. A hub now shows a later report only if it knows that start.
 
+## Checks
+
+All ran on five saturated cores, so times are upper bounds from single runs.
+
+| Check | Result |
+|---|---|
+| The model, 600 seeds for each of 2 to 6 hubs | No violation. Every variant still has a counterexample. |
+| Simulator seeds 3000 to 3149 | All pass, with 140 unproven starts. |
+| The same with `--minority-down` | 266 unproven starts. Seed 3064 stalled, because the simulated agent, unlike the client, stopped at a delivery whose holders were down. It passes since the two agree. |
+| Real processes, two of six hubs down | A site saved and delivered 1.9 s after its restart, and 2.7 s after its rebuild. |
+| Real processes, 11 of 24 hubs down | The other hubs and four sites restarted in turn, and every site saved. |
+| A network of 0.2.0 with commits, a rejection and a removed agent, upgraded after a kill (3 hubs) and a clean stop (6) | No flag. Its checkpoints load, and the removed agent's restores no rejection. With 2 hubs, a site that was rebuilt at the upgrade adopted the old report. |
+
 ## Replaced tests
 
 | Test | Now |
