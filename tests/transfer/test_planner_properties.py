@@ -156,3 +156,8 @@ def test_every_transfer_ends_and_succeeds_if_one_hub_is_correct(first_seed):
     for seed in range(first_seed, first_seed + 250):
         print(f"seed {seed}")
         check_scenario(seed)
+
+
+@pytest.mark.parametrize("seed", [1829, 7859, 8388])
+def test_race_requests_no_range_beyond_the_end_of_a_shorter_file(seed):
+    check_scenario(seed)

@@ -49,7 +49,7 @@ class RangeAssigner:
             elif attempt.route not in raced_routes and (route := transfer.select_rival(attempt, self._ranges.now)):
                 raced_routes.add(attempt.route)
                 # A download can race with other blocks, so that it repeats nothing if this node's link is at fault.
-                blocks = 0 if transfer.is_upload else transfer.unassigned
+                blocks = 0 if transfer.is_upload else transfer.unassigned & transfer.leader.missing
                 blocks = select_first_run(blocks, attempt.byte_count) if blocks else 0
                 if blocks.bit_count() == attempt.blocks.bit_count():
                     self._ranges.start_attempt(transfer, route, blocks, rival=attempt)
@@ -57,8 +57,9 @@ class RangeAssigner:
                     # Or it moves the remainder of this range, which then races with another overdue one.
                     self._ranges.interrupt_attempt(attempt)
                     rivals = (other for other in overdue if other.route is attempt.route and other is not attempt)
-                    blocks = attempt.blocks ^ attempt.received_blocks
-                    self._ranges.start_attempt(transfer, route, blocks, rival=next(rivals, None))
+                    # The received blocks may have shown that the file is shorter than expected.
+                    if blocks := (attempt.blocks ^ attempt.received_blocks) & create_mask(transfer.leader.version.size):
+                        self._ranges.start_attempt(transfer, route, blocks, rival=next(rivals, None))
                 else:
                     self._ranges.start_attempt(transfer, route, attempt.blocks, rival=attempt)
             elif transfer.is_upload:
