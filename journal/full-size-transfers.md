@@ -123,3 +123,4 @@ and that a 500 Mbit/s site's window fell to 5 MB while its relays were slow. One
 
 1. What do saves gain if one thread call takes all waiting blocks, and if an upload races only a hub that makes no progress?
 2. Do the slow sites fill their links with a longer delay target, and the hubs theirs with a larger window? What do saves lose?
+3. Does the planner with the restored tests' fixes do as well on real machines? What do ranges of 4 MiB gain, and a higher weight for late prefetches?
