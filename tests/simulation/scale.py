@@ -14,6 +14,7 @@ PROPORTIONAL_CONSTANTS = [
     "store.chunks.UPLOAD_CHUNK_BYTES",
     "transfer.flow_control.BLOCK_BYTES",
     "transfer.flow_control.RANGE_BYTES",
+    "transfer.flow_control.LONG_RANGE_BYTES",
     "transfer.flow_control.INITIAL_RANGE_BYTES",
     "transfer.flow_control.MAX_ROUTE_BYTES",
     "transfer.flow_control.MAX_LINK_BYTES",

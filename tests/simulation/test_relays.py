@@ -12,6 +12,7 @@ from replayhub.concurrency import get_time
 from replayhub.errors import AuthenticationError, BusyError, SegmentPrunedError
 from replayhub.segment.encoding import encode_segment
 from replayhub.segment.stored_file import decode_preamble
+from replayhub.transfer.events import Priority
 from replayhub.transport.messages.access import SetSiteAccess
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.sync import Ping
@@ -99,6 +100,22 @@ def test_hubs_send_most_ranges_once_to_a_group_with_relays(is_compressible):
         assert hub_bytes < 1.3 * world.hubs[0].node.catalog.get_totals().live_bytes
 
     run_with_relays(script, site_count=5, relay_count=3)
+
+
+def test_prefetch_that_starts_long_after_its_save_has_a_higher_priority():
+    async def script(world):
+        async def record_priority(download, size):
+            priorities.append(download.priority)
+            await run_download(download, size)
+
+        priorities, downloader = [], world.sites[1].node.downloader
+        run_download, downloader.run_download = downloader.run_download, record_priority
+        world.network._links[world.sites[1].name] = Link(SITE_RATE), Link(SITE_RATE / 8)
+        await distribute_segments(world, 6)
+        assert priorities[:3] == [Priority.PREFETCH] * 3
+        assert priorities[-2:] == [Priority.LATE_PREFETCH] * 2
+
+    run_with_relays(script, site_count=2, relay_count=0)
 
 
 def test_relays_shorten_a_burst_that_fills_the_hubs_links():

@@ -72,7 +72,7 @@ def test_recovered_hub_becomes_the_source_again():
 
 
 @pytest.mark.parametrize("megabits", [500, 1000, 2500])
-def test_site_gets_each_compressed_segment_from_its_own_hub_in_two_requests(megabits, monkeypatch):
+def test_site_gets_each_compressed_segment_from_its_own_hub_in_one_request(megabits, monkeypatch):
     def record_requests(planner, now, events=()):
         instructions = handle_events(planner, now, events)
         peers.extend(instruction.peer for instruction in instructions if isinstance(instruction, SendRequest))
@@ -89,4 +89,4 @@ def test_site_gets_each_compressed_segment_from_its_own_hub_in_two_requests(mega
     peers.clear()
     for count in [1, 1, 2, 4, 1, 8] * 20:  # Longer than the interval between probes.
         faults.time_transfers(world, site, Direction.DOWNLOAD, 2_700_000, count)
-    assert Counter(peers) == {"hub-0": 2 * 17 * 20}
+    assert Counter(peers) == {"hub-0": pytest.approx(17 * 20, abs=8)}  # The window needs a few more files to grow.

@@ -20,7 +20,7 @@ from replayhub.transfer.events import (
     SetPriority,
     Version,
 )
-from replayhub.transfer.flow_control import MAX_REQUEST_COUNT, MIN_TIMEOUT_SECONDS, RANGE_BYTES
+from replayhub.transfer.flow_control import LONG_RANGE_BYTES, MAX_REQUEST_COUNT, MIN_TIMEOUT_SECONDS, RANGE_BYTES
 from replayhub.transfer.invariants import check_invariants
 from replayhub.transfer.planner import MAX_BUSY_SECONDS, Planner
 from replayhub.transfer.state import MAX_FAILURE_COUNT
@@ -223,14 +223,14 @@ def test_small_files_that_arrive_singly_are_batched_once_the_connections_are_bus
 
 
 def test_sites_agree_on_each_relay_and_a_relay_fetches_its_own_ranges_first():
-    size, owners = 200 * RANGE_BYTES, {}
+    size, owners = 200 * LONG_RANGE_BYTES, {}
     for name in ("site", "other"):
         driver = Driver(name)
         driver.submit_events(create_transfer(size=size, relays=RELAYS))
         while driver.outstanding:
             driver.complete_ranges(delay_seconds=0.001, size=size)
         peers = [("site" if request.is_relay_fill else request.peer, request.ranges[0]) for request in driver.requests]
-        owners[name] = {part.start // RANGE_BYTES: peer for peer, part in peers}
+        owners[name] = {part.start // LONG_RANGE_BYTES: peer for peer, part in peers}
         assert name == "other" or all(request.is_relay_fill for request in driver.requests[:10])
     assert owners["site"] == owners["other"]
     assert 80 < list(owners["site"].values()).count("relay-2") < 120
@@ -265,4 +265,4 @@ def test_waits_and_refusals_at_a_hub_reduce_the_requests_but_not_their_size():
         driver.submit_events(*completions, delay_seconds=0.32)
     driver.fail_ranges(Failure.BUSY)
     driver.submit_events(delay_seconds=0.3)
-    assert [part.stop - part.start for part in driver.list_ranges()] == [RANGE_BYTES]
+    assert [part.stop - part.start for part in driver.list_ranges()] == [LONG_RANGE_BYTES]

@@ -10,7 +10,7 @@ import pytest
 
 from replayhub.transfer import events
 from replayhub.transfer.events import Direction, Failure, Peer, Priority, Version
-from replayhub.transfer.flow_control import BLOCK_BYTES, RANGE_BYTES
+from replayhub.transfer.flow_control import BLOCK_BYTES, LONG_RANGE_BYTES, RANGE_BYTES
 from replayhub.transfer.invariants import check_invariants
 from replayhub.transfer.planner import Planner
 
@@ -95,7 +95,7 @@ class Scenario:
             case events.SendRequest(peer=peer):
                 assert peer != "site"
                 for part in instruction.ranges:
-                    assert 0 <= part.stop - part.start <= RANGE_BYTES
+                    assert 0 <= part.stop - part.start <= LONG_RANGE_BYTES
                     if part.start == part.stop:
                         assert self.list_senders(part.key, self.get_version(peer, part.key)) == {peer}
                     self.ranges[part.id] = peer, part

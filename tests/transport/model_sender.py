@@ -54,6 +54,7 @@ class ModelSender:
         self.probe_count = 0
         self.probe_delays = []  # The queue of the link, as each probe found it.
         self.upload_bytes = 0
+        self.extra_delay_seconds = 0.0  # Of every acknowledgement.
         self._queue_seconds = 0.0
         self._connections = {}
         self.tasks = [asyncio.create_task(self.scheduler.grant_turns()), asyncio.create_task(self._transmit_bytes())]
@@ -74,7 +75,9 @@ class ModelSender:
                 queued_bytes += min(CONNECTION_QUEUE_BYTES, connection.unsent_bytes) if byte_count < demand - 1 else 0
                 self.sent_bytes[connection.client] += byte_count
                 loop = asyncio.get_running_loop()
-                loop.call_later(connection.round_trip_seconds, connection.acknowledge_bytes, byte_count)
+                loop.call_later(
+                    connection.round_trip_seconds + self.extra_delay_seconds, connection.acknowledge_bytes, byte_count
+                )
             self._queue_seconds = queued_bytes / self.link_rate
             self.backlog_seconds.append(sum(each.unsent_bytes for each in connections) / self.link_rate)
 

@@ -49,12 +49,13 @@ async def test_classes_are_served_in_order():
         send_range("unqueued"),
         send_range("move", role="hub", priority=Priority.MOVE),
         send_range("prefetch", priority=Priority.PREFETCH),
+        send_range("late prefetch", priority=Priority.LATE_PREFETCH),
         send_range("pull", priority=Priority.PULL),
         send_range("relay fill", priority=Priority.PREFETCH, is_relay_fill=True),
         send_range("hub fill", role="hub", priority=Priority.PREFETCH),
         send_range("restoration", priority=Priority.RESTORATION),
     )
-    assert order == ["unqueued", "hub fill", "restoration", "relay fill", "pull", "prefetch", "move"]
+    assert order == ["unqueued", "hub fill", "restoration", "relay fill", "pull", "late prefetch", "prefetch", "move"]
 
 
 @run_simulated
@@ -201,6 +202,18 @@ async def test_lasting_delay_of_all_probes_leaves_remote_clients_most_of_the_lin
     for peer in peers:
         peer.actual_seconds += 0.03
     assert await sender.measure_rate(4, warm_up_seconds=6) > 0.85 * HUB_RATE
+
+
+@run_simulated
+async def test_lasting_delay_of_probes_and_acknowledgements_leaves_the_link_nearly_full():
+    sender = ModelSender(HUB_RATE)
+    peers = sender.start_controller(0.06)
+    sender.start_clients(SITES, round_trip_seconds=0.06)
+    await asyncio.sleep(2)
+    sender.extra_delay_seconds = 0.05
+    for peer in peers:
+        peer.actual_seconds += 0.05
+    assert await sender.measure_rate(4, warm_up_seconds=6) > 0.88 * HUB_RATE
 
 
 @run_simulated

@@ -25,6 +25,8 @@ RATE_SAMPLE_COUNT = 512  # At least 30 s with a backlog. Idle time does not coun
 TARGET_DELAY_SECONDS = 0.006  # BBR queues about one round trip, so a full link with near clients shows little more.
 JITTER_FRACTION = 0.15  # Of the round trip. It adds to the target.
 MIN_QUEUE_SECONDS = 0.02  # What the smallest window holds beyond a round trip.
+FULL_RATE_FRACTION = 0.95  # Below this part of its highest rate, the link is not full, so a delay is not its queue.
+FOREIGN_DELAY_SECONDS = 0.05  # What the smallest window then holds instead.
 # A relay's full downlink delays probes and acknowledgements alike. And it refuses ranges during its own saves.
 RELAY_QUEUE_SECONDS = 0.12
 LONG_QUEUE_SECONDS = 0.1  # Beyond the smallest window's queue, it shows that the link has become slower.
@@ -59,7 +61,8 @@ class WindowController:
         delay_seconds = await self._measure_queue_delay()
         await asyncio.sleep(start_time + PROBE_INTERVAL_SECONDS - get_time())
         backlog_bytes, interval_seconds = scheduler.measure_backlog(), get_time() - start_time
-        self._deliveries.append((scheduler.delivered_bytes - start_bytes, interval_seconds))
+        self._deliveries.append((interval_bytes := scheduler.delivered_bytes - start_bytes, interval_seconds))
+        latest_rate = interval_bytes / interval_seconds
         delivered_bytes, seconds = map(sum, zip(*self._deliveries, strict=True))
         rate = delivered_bytes / seconds
         # The farthest peer stands for a remote client.
@@ -70,19 +73,26 @@ class WindowController:
         window_bytes = scheduler.window_bytes
         is_long = queue_seconds > self._min_queue_seconds + LONG_QUEUE_SECONDS
         self._long_queue_seconds = self._long_queue_seconds + interval_seconds if is_long else 0.0
-        is_queued = queue_seconds > target_seconds and backlog_bytes >= window_bytes / 2
-        is_slow = is_queued and MIN_SLOWDOWN_FACTOR * rate < max(self._rates, default=0)
+        is_queued = queue_seconds > target_seconds and backlog_bytes > 2 * latest_rate * (
+            round_trip_seconds + target_seconds
+        )
+        is_slow = is_queued and MIN_SLOWDOWN_FACTOR * latest_rate < max(self._rates, default=0)
         self._slow_seconds = self._slow_seconds + interval_seconds if is_slow else 0.0
         if self._slow_seconds > MAX_STALL_SECONDS:  # The link has become slower.
             self._rates.clear()
-        if self._long_queue_seconds > MAX_STALL_SECONDS:
+            self._deliveries.clear()
+            window_bytes, rate = 0, latest_rate
+        elif self._long_queue_seconds > MAX_STALL_SECONDS:
             window_bytes *= DECREASE_FACTOR * LONG_QUEUE_SECONDS / queue_seconds
         elif queue_seconds > target_seconds:
             window_bytes *= DECREASE_FACTOR
         elif scheduler.blocked_count > blocked_count:  # An unused window does not grow.
             window_bytes *= INCREASE_FACTOR ** max(0.0, 1 - delay_seconds / target_seconds)
         self._rates.append(rate)
-        min_bytes = max(self._rates) * (round_trip_seconds + self._min_queue_seconds)
+        max_rate = max(self._rates)
+        full_rate = FULL_RATE_FRACTION * max_rate * (1 - scheduler.get_upload_fraction())  # `rate` excludes uploads.
+        slack_seconds = FOREIGN_DELAY_SECONDS if rate < full_rate else 0.0
+        min_bytes = max_rate * (round_trip_seconds + max(self._min_queue_seconds, slack_seconds))
         scheduler.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, min_bytes, window_bytes))
 
     async def _measure_queue_delay(self) -> float:

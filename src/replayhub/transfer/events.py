@@ -17,6 +17,7 @@ class Priority(enum.IntEnum):
     SAVE = enum.auto()  # Includes second copies.
     RESTORATION = enum.auto()
     PULL = enum.auto()
+    LATE_PREFETCH = enum.auto()  # A site that is behind has the longest rounds, and a slow one cannot catch up.
     PREFETCH = enum.auto()
     MOVE = enum.auto()
 

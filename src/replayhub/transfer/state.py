@@ -6,11 +6,12 @@ from dataclasses import dataclass, field
 
 from blake3 import blake3
 
-from replayhub.transfer.blocks import BLOCKS_PER_RANGE, create_mask, get_first_index
+from replayhub.transfer.blocks import create_mask, get_first_index
 from replayhub.transfer.events import AddTransfer, Direction, Version
 from replayhub.transfer.flow_control import (
     BLOCK_BYTES,
     INITIAL_RANGE_BYTES,
+    LONG_RANGE_BYTES,
     MIN_TIMEOUT_SECONDS,
     RANGE_BYTES,
     TIMEOUT_FACTOR,
@@ -140,9 +141,9 @@ class Transfer:
 
     def _assign_relays(self, event: AddTransfer, routes: dict[str, Route], node_name: str) -> None:
         rendezvous = Rendezvous({relay.name: relay.weight for relay in event.relays})
-        for index in range(-(-event.size // RANGE_BYTES)):
+        for index in range(-(-event.size // LONG_RANGE_BYTES)):
             name = rendezvous.rank_peers(blake3(f"{event.segment_id}/{index}".encode()).hexdigest())[0]
-            blocks = create_mask(RANGE_BYTES) << index * BLOCKS_PER_RANGE
+            blocks = create_mask(LONG_RANGE_BYTES) << index * LONG_RANGE_BYTES // BLOCK_BYTES
             if name == node_name:
                 self.own_blocks |= blocks
             else:
@@ -185,7 +186,8 @@ class Transfer:
             return RANGE_BYTES
         max_bytes = link.get_range_bytes(route)
         if not self.is_upload and 3 * max_bytes > 2 * RANGE_BYTES:  # Two halves would double a hub's requests.
-            max_bytes = RANGE_BYTES
+            is_fast = 3 * link.get_range_bytes(route, LONG_RANGE_BYTES) > 2 * LONG_RANGE_BYTES
+            max_bytes = LONG_RANGE_BYTES if is_fast else RANGE_BYTES
         if not self.is_upload and route not in self.refusing:
             return max_bytes
         request_count = sum(attempt.route is route for attempt in self.attempts.values())

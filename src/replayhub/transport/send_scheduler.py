@@ -17,12 +17,19 @@ from replayhub.concurrency import Signal, get_time
 from replayhub.errors import BusyError
 from replayhub.store.volume import Chunk
 from replayhub.transfer.events import Priority
-from replayhub.transfer.flow_control import RANGE_BYTES, REFUSAL_SECONDS
+from replayhub.transfer.flow_control import LONG_RANGE_BYTES, RANGE_BYTES, REFUSAL_SECONDS
 from replayhub.transport.service import Principal, ReadRequest, SegmentSource
 from replayhub.transport.upload_pause import UploadPause
 
 # A client's share of a full link is proportional to its weight. So a false claim gains a bounded share.
-WEIGHTS = {Priority.SAVE: 64, Priority.RESTORATION: 64, Priority.PULL: 4, Priority.PREFETCH: 1, Priority.MOVE: 0.5}
+WEIGHTS = {
+    Priority.SAVE: 64,
+    Priority.RESTORATION: 64,
+    Priority.PULL: 8,
+    Priority.LATE_PREFETCH: 6,
+    Priority.PREFETCH: 1,
+    Priority.MOVE: 0.5,
+}
 RELAY_FILL_WEIGHT = 16
 TURN_BYTES = RANGE_BYTES
 MIN_WINDOW_BYTES = RANGE_BYTES
@@ -118,7 +125,7 @@ class SendScheduler:
         async def prepare_range(start: int, stop: int) -> float:
             async with refuse_when_late(request):
                 await source.prepare_range(start, stop)
-                await self._wait_for_turn(response, min(TURN_BYTES, stop - start))
+                await self._wait_for_turn(response, stop - start if stop - start <= LONG_RANGE_BYTES else TURN_BYTES)
             return 0.0 if request.range_time is None else get_time() - request.range_time
 
         async def locate_range(start: int, stop: int) -> str | None:
@@ -128,7 +135,7 @@ class SendScheduler:
 
         async def read_chunks(start: int, stop: int) -> AsyncGenerator[Chunk, None]:
             # The event loop copies each byte of a stream. A node's ranges cost it little, and so never pause.
-            sent_bytes, is_stream = 0, not request.as_stored or stop - start > TURN_BYTES
+            sent_bytes, is_stream = 0, not request.as_stored or stop - start > LONG_RANGE_BYTES
             async with contextlib.aclosing(source.read_chunks(start, stop)) as chunks:
                 async for chunk in chunks:
                     sent_bytes += len(chunk)
@@ -175,12 +182,15 @@ class SendScheduler:
                     del self._charged[response]
         return self._count_backlog()
 
+    def get_upload_fraction(self) -> float:
+        return min(MAX_UPLOAD_FRACTION, self._count_upload_bytes() / self.window_bytes)
+
     def _get_client_limit(self) -> float:
         return max(TURN_BYTES, MAX_CLIENT_FRACTION * self.window_bytes)
 
     def _count_backlog(self) -> float:
         limit_bytes = self._get_client_limit()
-        upload_bytes = min(MAX_UPLOAD_FRACTION * self.window_bytes, self._count_upload_bytes())
+        upload_bytes = self.get_upload_fraction() * self.window_bytes
         return upload_bytes + sum(min(limit_bytes, byte_count) for byte_count in self._charged_bytes.values())
 
     async def wait_for_backlog(self, byte_count: float) -> None:

@@ -31,6 +31,7 @@ SCAN_BATCH_SIZE = 1024
 RESUME_COUNT_PER_STREAM = 256
 PREFETCH_ATTEMPT_COUNT = 4
 INITIAL_BYTES_PER_SECOND = 500e3  # Assumed until downloads have been measured.
+LATE_PREFETCH_SECONDS = 2.5  # After the save. A site that keeps up has started the download by then.
 RETRY_SECONDS = 0.5
 OWN_UPLOAD_WAIT_SECONDS = 2.0
 
@@ -148,9 +149,7 @@ class Prefetcher:
 
         async def prefetch_job(job: Job) -> None:
             with self.queue.track_running([job]):
-                is_finished = await self._download(
-                    job, self._needs.get_prefetch_priority(), lambda: has_slow_upload(math.inf)
-                )
+                is_finished = await self._download(job, self._get_priority(job.add), lambda: has_slow_upload(math.inf))
             if not is_finished and job.attempt_count + 1 < PREFETCH_ATTEMPT_COUNT:
                 await asyncio.sleep(RETRY_SECONDS)
                 self.queue.push(job._replace(attempt_count=job.attempt_count + 1))
@@ -159,6 +158,10 @@ class Prefetcher:
         jobs = self._take_group(self.queue.drain(self._needs.get_prefetch_order()))
         # A pull downloads the others if they are needed after all. Waiting would block the later jobs.
         await gather_all(*(prefetch_job(job) for job in jobs if self._is_worth_prefetching(job.add)))
+
+    def _get_priority(self, add: Add) -> Priority:
+        is_late = self._node.clock.get_time() - add.time > LATE_PREFETCH_SECONDS
+        return min(self._needs.get_prefetch_priority(), Priority.LATE_PREFETCH if is_late else Priority.PREFETCH)
 
     async def _download(self, job: Job, priority: Priority, should_suspend: Callable[[], bool]) -> bool:
         """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
