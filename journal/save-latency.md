@@ -4,11 +4,99 @@
 random bytes saved up to 30% more slowly than in 0.2.0.
 
 **Method.** `python -m benchmarks.saves` runs several checkouts side by side, and they take turns save by save. With `--regions`, each node has a
-network namespace: 1 Gbit/s and 10 ms from a site to its hub, and 60 ms between hubs. An idle 32-core machine; medians in ms.
+network namespace: 1 Gbit/s and 10 ms from a site to its hub, and 60 ms between hubs. Figures are medians in ms. "Idle" is an idle 32-core
+machine, which was available only once, after the first three changes. "Busy" is 3 cores for all nodes, on a machine with a load average of 20 to 90.
+There, equal code differed by 10% in 25 saves, and only the cells of one run compare.
 
-| `crop_int16`, 40 MB, six hubs, 7 saves | Queued | Saved |
-|---|---|---|
-| With the three changes below | 71 | 262 |
-| Without the second hub's add | 73 | 334 |
-| Without the Unix socket | 108 | 280 |
-| With one compression thread | 66 | 319 |
+## `crop_int16`, 40 MB
+
+| Idle, six hubs, 7 saves | Queued | Saved | All nodes' CPU, until it is read |
+|---|---|---|---|
+| With the first three changes | 71 | 262 | 651 |
+| Without the second hub's add | 73 | 334 | 667 |
+| Without the Unix socket | 108 | 280 | 730 |
+| With one compression thread | 66 | 319 | 718 |
+
+| Busy, three hubs | Queued | Saved | Readable at another site |
+|---|---|---|---|
+| `crop_int16`, 15 saves: before, and with all changes | 222, 131 | 651, 384 | 848, 786 |
+| 10 kB, 20 saves | 37, 32 | 218, 138 | 259, 224 |
+
+The stages of a median save, by `experiments.save_timeline`. The limit counts each step's own time in one thread, or its link.
+
+| Ends at, ms | Before, busy | First three changes, idle | Limit | The limit's step |
+|---|---|---|---|---|
+| The agent has the ID | 30 | 7 | 4 | BLAKE3 in four threads |
+| The site has the bytes | 267 | 66 | 18 | One copy through the socket, 14 |
+| Compressed | 266 | 81 | 47 | 43, beside the arrival |
+| The first hub has the file | 318 | 114 | 72 | 2.5 MB at 1 Gbit/s, and 5 |
+| The second hub has it | 438 | 166 | 103 | 30 |
+| It has decoded it | 473 | 190 | 110 | 18 in all, mostly beside the arrival |
+| And synced it | 486 | 195 | 112 | Two syncs |
+| The add is in effect at the first hub | 622 | 232 | 144 | Two commits, and 30 |
+| The agent knows | 640 | 242 | 150 | 5 |
+
+## The second hub creates the add
+
+| Option | Outcome |
+|---|---|
+| The first hub appends a conditional add early | A stream's records take effect in order, and every peer is offered them. |
+| It withholds the last block until its copy is durable, so a complete file implies that | No new message. But the last block decodes to half of the segment, so the hubs would decode and sync one after the other. Hedged copies would each create an add. |
+| **It sends `CreateAdd` when its copy is durable** | The request arrives about when the second copy is complete. The add returns in the first hub's open poll. |
+
+**Safety.** The request proves the first copy, and the receiver has verified and synced the second, so R4 holds. The first hub answers
+"saved" on the same condition as before: it has both answers, and the add is in effect in its own catalog, which takes two hubs' commits.
+If that takes over 0.5 s and two round trips, it creates an add itself, and the other becomes a duplicate.
+
+One thing changed: at "saved", the add may still be pending at the second hub. Recoveries and read barriers already wait for pending records.
+But with two hubs, the loss of the first would leave the segment unlisted until it returned, so a hub that reaches only one peer
+does not delegate. Imports and uploads above a cap do not either. On loopback the change gains 3 to 10 ms (idle, one noisy run). It costs a
+request, and makes a segment readable up to 9 ms later there, probably because its author lists it last.
+
+## From the agent to its site
+
+| Option | Outcome |
+|---|---|
+| The agent compresses | The site would export bytes that it has not produced, such as skippable frames, past `export_schemas`. |
+| A second HTTP listener on a Unix socket | It needs its own limit on anonymous connections, and the site's identity without TLS. |
+| `vmsplice` into a pipe | 10 ms instead of the socket's 14, for `ctypes` calls. |
+| **The site connects to a socket that the HTTPS request names** | Authentication, admission and errors stay as they are. The agent's CPU time halves, from 60 to 30 ms. |
+
+**Wrong guess.** I expected 25 ms for the arrival, and it took 57. Random bytes even saved more slowly: 208 against 163 ms (idle). I blamed
+the copy of each block into a second one, which also exceeded the pool, so a transfer now keeps the socket's blocks. On busy cores, the socket then gave
+339 against 354 ms. **The idle case was not measured again.**
+
+## Smaller changes
+
+| Change | By itself |
+|---|---|
+| A hub decodes and hashes all arrived bytes in one thread call | 27 ms instead of 41 for one file, and 27 ms of CPU instead of 49 |
+| The site keeps an arriving segment in memory for its upload | Nothing for random bytes on busy cores. Otherwise the compressor, now slower than the arrival, reads from the disk. |
+| The egress record is synced beside the compression | The trace had shown 5 ms after it. |
+| The header of a local body is read first | 96 against 99 ms for 4 MB: within the noise |
+| Files of up to 512 KiB are hashed inline and created by their write | Not measured alone. Three creations had taken 1.3 to 2.5 ms each. |
+| The last zstd context is kept for 5 minutes | Not measured. A new one cost [about 25 ms](compression.md#the-codec). |
+| *Not kept:* three requests for an upload instead of eight | 643 against 339 ms for 40 MB |
+| *Not kept:* ranges of at least 1 or 2 MiB | 93 and 101 against 96 ms for 4 MB |
+| *Not kept:* a GIL switch interval of 0.2 ms | 78 against 74 ms for 4 MB |
+| *Not kept:* a sparser long-range search | 34 instead of 43 ms, but 3% more bytes for 40 sites |
+
+## Random bytes on loopback
+
+[Performance](../docs/performance.md#compression) has the saves: 80 of each size up to 400 kB, 50 of 4 MB and 14 of 40 MB, in one busy run.
+
+| The same run: 0.2.0, now | 10 kB | 100 kB | 400 kB | 4 MB | 40 MB |
+|---|---|---|---|---|---|
+| Queued | 16, 15 | 12, 12 | 30, 30 | 27, 25 | 187, 121 |
+| Readable at another site | 49, 53 | 37, 43 | 88, 89 | 78, 88 | 420, 462 |
+
+**4 MB is still 8 to 14% slower, and so is the time until a segment is readable, at most sizes.** A file of 4 MB is six requests on each hop, which
+all end together, so the hops do not overlap. 0.2.0 streamed one request. A small save's limit is its five syncs in sequence, of about 1 ms each:
+the egress record, the second copy, its name, and the add on two hubs. The rest is five requests and about ten thread switches.
+
+## Saves a second
+
+**The target of 600 was not reached, and no gain was measured.** Six hubs and the client on 3 busy cores saved 47 and 70 segments of 10 kB a second
+before these changes, and 61 and 46 after. A save took 8.6 requests, 13.5 thread calls, 2.6 commits and 83 queries, and the event loops used two thirds of
+the CPU time. Their profile is flat: queries 10%, commits 9%, polls and their answers 12%, thread calls 7%, and vouches 4%. Vouches now hash
+small replicas in batches. A large gain needs several segments in each request, on both hops.

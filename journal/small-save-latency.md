@@ -53,4 +53,4 @@ pruning half of it for each step also gave 102. A hub near its cap now does not 
   listing could then lack a saved segment.
 - Letting the second hub create the add. It saves one commit and one round trip between hubs, which is 60 ms on a WAN
   and the largest gain that remains. R4 then needs a message saying that the first copy is durable, and a rule for a
-  second hub that stalls between storing the bytes and creating the add.
+  second hub that stalls between storing the bytes and creating the add. It was [built later](save-latency.md).
