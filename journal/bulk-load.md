@@ -44,7 +44,7 @@ code. It needed neither: most of the time went to work that was done twice, or f
 |---|---|
 | Validation returns its adds | A second decoding |
 | NumPy derives the prefixes from the digests. Only an ID whose prefix occurs twice, or in the index, is looked up. | Two hexadecimal conversions and a search for each ID. One duplicate no longer puts its whole batch on the slow path. |
-| A bitmap of 2^28 bits over the buffered prefixes | The search of 14 sorted runs, for 93% of the IDs or more |
+| A bitmap of 2^28 bits over the buffered prefixes | The search of every sorted run, for 93% of the IDs or more |
 | The group index takes the decoded adds, and updates its 960 bitmaps once a second | A third decoding, in a background task that took up to half of the loop |
 | The output meter skips adds older than its window | 1.5 µs of 8.6, under the profiler |
 
@@ -64,12 +64,12 @@ as a `Literal` of the known ones (0.66 against 0.75 µs); and filling bitmaps fr
 
 ## What stands in the way
 
-The load is still bound by one core, and has no margin. A site's profile at 2 million, before the last step of the group index: commits and
+The load is still bound by one core, and has no margin. A site's profile at 2 million, before the prefix bitmap and the staging of the group index: commits and
 checkpoints in the Python VFS 21%, the group index 14%, inserting records 12%, validation 11%, the ID index and totals 10%.
 
 - The buffer takes 320 MB until its flush, so a rebuilding hub exceeds 500 MB for that long.
 - The history has no prunes. A pruned ID still takes the path with a lookup, and was not measured at this size.
 - A ready hub and a site that has caught up once still merge a long backlog in batches of 4,096, without the buffer.
 - A first filtered pull takes under 0.01 s after the join, but 4.5 s at once after a restart, because it waits for the stored group index: 315,000
-  bitmaps of about 60 positions. Merging them is 49% of that load, decoding them 22%, subtracting the gaps 14%. Loading only the groups
+  bitmaps of about 60 positions. Merging them is half of that load, decoding them a quarter, subtracting the gaps a sixth. Loading only the groups
   that a filter names would help that pull, but not `start=N`. It was not built.

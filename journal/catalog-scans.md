@@ -93,7 +93,3 @@ The build resumes after a restart. Memory has no margin, and grows with the numb
 
 The census stores its position, and each pass starts there and wraps around. Skipping the checked part after a restart would save a pass, but a start
 is exactly when rows may have vanished.
-
-## Not done
-
-- A hub with a small cap can still exceed it while others have space. That was not traced.
