@@ -62,7 +62,12 @@ class Rereplicator:
             self._replicated_ids = set()
 
     async def _acquire_batch(self, due: list[Replica]) -> None:
-        view = self._topology.get_view()
+        view, reachable_links = self._topology.get_view(), set(self._node.links.list_reachable())
+
+        def is_current() -> bool:
+            # A peer may request copies for an outage that ends before it changes this hub's own view.
+            return view == self._topology.get_view() and reachable_links.issuperset(self._node.links.list_reachable())
+
         # The pace of a backlog of large transfers is that of the link.
         quick_count = sum(item.size <= MAX_SMALL_SEGMENT_BYTES or item.partner in (UNAVAILABLE, LOST) for item in due)
         async with self._index.pacer.pace_batch(quick_count):
@@ -74,7 +79,7 @@ class Rereplicator:
         async def acquire_replica(replica: Replica) -> None:
             async with self._hold_transfer_slot():
                 # After a change of the hubs, the row stays due for the next batch.
-                if view == self._topology.get_view() and not await self._replicas.try_acquisition(replica.get_upload()):
+                if is_current() and not await self._replicas.try_acquisition(replica.get_upload()):
                     failed.append(replica)
 
         await map_concurrently(acquire_replica, replicas, ACQUISITION_CONCURRENCY)
