@@ -10,11 +10,12 @@ import pytest
 from replayhub.concurrency import run_in_thread
 from replayhub.errors import UnavailableError
 from replayhub.store.chunks import read_range
+from replayhub.store.deferred_file import MAX_DEFERRED_FILE_BYTES
 from replayhub.store.disk import DiskVolume
 from replayhub.store.files import SegmentFiles
 from tests.store.test_incoming import create_segment, generate_chunks
 
-SIZE, MIDDLE = 300_000, 100_000
+SIZE, MIDDLE = MAX_DEFERRED_FILE_BYTES + 50_000, 100_000  # A smaller file is read from memory, and has no path.
 SEGMENT_ID, DATA = create_segment(random.Random(0), SIZE)
 
 
