@@ -1,9 +1,12 @@
 """Work on many rows yields to uploads (R18), and still starts the repair at once and misses no replica."""
 
 import asyncio
+import copy
+from unittest.mock import Mock
 
 import pytest
 
+from replayhub.catalog.view import Totals
 from replayhub.concurrency import MAX_PACED_SECONDS, MIN_PACED_ROW_COUNT, BackgroundPacer, gather_all, get_time
 from replayhub.hub.replicas.index import ReplicaIndex
 from replayhub.hub.replication import topology
@@ -44,6 +47,23 @@ def test_overlapping_stalled_and_short_batches_cause_no_long_pause():
         assert await measure_batches(pacer, concurrency=10) == 0.5
         assert await measure_batches(pacer, batch_seconds=30) == 30 + 4 * MAX_PACED_SECONDS
         assert await measure_batches(pacer, row_count=MIN_PACED_ROW_COUNT - 1) == 0.1
+
+    run_script(run_scenario)
+
+
+def test_cap_prunes_yield_to_uploads_only_while_the_excess_shrinks():
+    async def run_scenario(world):
+        hub, durations = world.hubs[0].node, []
+        retention = copy.copy(hub.retention)  # The hub's own loop must not see these totals.
+        retention._prune_excess = lambda: asyncio.sleep(0.1)
+        retention._compute_excess = lambda totals: totals.live_bytes // 2
+        with hub.moves.prioritize_upload():
+            for count in (1000, 900, 950, 850):
+                retention._catalog = Mock(get_totals=Mock(return_value=Totals(count, count)))
+                start_time = get_time()
+                await retention._run_paced_ballot()
+                durations.append(get_time() - start_time)
+        assert durations == pytest.approx([0.1, 0.5, 0.1, 0.5], abs=0.02)
 
     run_script(run_scenario)
 

@@ -119,8 +119,6 @@ class Hub(Node):
         self.replicas = ReplicaStore(self, options.storage_cap)
         self.unavailable_lists = UnavailableLists(self.replicas.index, self.links)
         self.moves = MoveQueue(self.name, self.catalog.settings, self.replicas)
-        for pacer in (self.catalog.scan_pacer, self.replicas.index.pacer):
-            pacer.has_foreground_work = self.moves.expects_upload
         self.uploads = UploadReceiver(self, self.replicas, self.author, self.moves)
         self.surveyor = Surveyor(self, self.replicas, self.moves, self.get_hub_state)
         topology = Topology(self, self.replicas.index, options.repair_delay_seconds)
@@ -173,6 +171,8 @@ class Hub(Node):
         )
         self.reads = SegmentReads(self, self.replicas, self.scheduler)
         self.access = CredentialRequests(self, self.author)
+        for pacer in (self.catalog.scan_pacer, self.replicas.index.pacer, self.retention.pacer):
+            pacer.has_foreground_work = self.moves.expects_upload
         self.routes = create_routes(self)
 
     def list_background_work(self) -> list[Coroutine[Any, Any, object]]:

@@ -13,6 +13,7 @@ from replayhub.catalog.records import Add, Kind, get_kind
 from replayhub.catalog.settings import SiteRegistration, StorageCap
 from replayhub.catalog.view import Totals
 from replayhub.hub.catalog.catch_up import CatchUp
+from replayhub.concurrency import BackgroundPacer
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.quorum.forwarding import relay_request
 from replayhub.hub.retention import capacity
@@ -57,6 +58,8 @@ class Retention:
         self.quorum = paxos
         self._counters = RetentionStatus()
         self._own_vector_hash: str | None = None  # After this hub's latest prune, while an excess remains.
+        self._previous_live_bytes = 0  # Before its latest ballot, while an excess remains.
+        self.pacer = BackgroundPacer(idle_fraction=1.0)
 
     async def check_configured_cap(self) -> None:
         await self.caps.check_configured_cap()
@@ -80,12 +83,12 @@ class Retention:
         elif not self.quorum.may_vote():
             return  # Its catalog may lack prunes that have already removed the excess.
         if not await self._has_excess():
-            self._own_vector_hash = None
+            self._own_vector_hash, self._previous_live_bytes = None, 0
             if self.caps.is_published() and not capacity.find_adoptable_caps(self._catalog.settings):
                 await self._catalog.changed.wait(IDLE_INTERVAL_SECONDS)
             return
         await self.quorum.probe_indirect_voters()
-        if self.quorum.can_propose() and await self._wait_for_turn() and not await self._prune_excess():
+        if self.quorum.can_propose() and await self._wait_for_turn() and not await self._run_paced_ballot():
             # Two proposers that do not reach each other would otherwise keep superseding each other's ballots.
             await asyncio.sleep(self._node.environment.random.uniform(0, MAX_BACKOFF_SECONDS))
 
@@ -125,6 +128,14 @@ class Retention:
         return not await self._catalog.changed.wait_until(
             lambda: self._hash_prune_vector() != vector_hash, delay_seconds
         )
+
+    async def _run_paced_ballot(self) -> bool:
+        """A long series of prunes yields to uploads, but only while it outpaces them, or the hubs would fill up."""
+        totals = self._catalog.get_totals()
+        is_shrinking, self._previous_live_bytes = totals.live_bytes < self._previous_live_bytes, totals.live_bytes
+        excess_count = self._compute_excess(totals) * totals.live_count // max(1, totals.live_bytes)
+        async with self.pacer.pace_batch(excess_count if is_shrinking else 0):
+            return await self._prune_excess()
 
     async def _prune_excess(self) -> bool:
         """Run one ballot, and return whether it led to a prune."""
