@@ -18,10 +18,23 @@ All figures are single runs of `python -m benchmarks.scale`, with six hubs and t
 A batch is charged its elapsed time, because its statements and file operations run in other tasks and threads. That includes waits for peers,
 so overlapping batches count once, and a batch counts for at most 0.25 s. Batches of under 128 rows and large transfers are exempt.
 
-@@BACKGROUND@@
+`background-work --segments 400000 --duration 15` saves 1 kB every 50 ms at one hub, without added delay. Each run had 8 of 32 cores, beside other scenarios.
+The first two columns ran side by side on a host that lost an eighth of its busy time to other tenants, and the third on a quieter one.
 
-**Cost.** While uploads arrive, tiny segments are restored about four times more slowly, and the census after a start takes about
-three times as long (92 s instead of 27 s).
+| Save p50 in ms, and over idle | Unpaced | Paced batches, lazy victim search | And paced cap prunes |
+|---|---|---|---|
+| Idle | 46 | 29 | 20 |
+| The first 15 s after all hubs have started | 130; 2.8x | 58; 2.0x | 35; 1.7x |
+| The rest of the census and the size check | 82; 1.8x | 46; 1.6x | 30; 1.5x |
+| A cap prune of about 21,000 | 98; 2.1x, for 48 s | 69; 2.4x, for 24 s | 34; 1.7x, for 123 s |
+| Repair, and the replicas that it copied in 30 s | 316; 6.8x; 76,826 | 32; 1.1x; 20,805 | 32; 1.6x; 21,214 |
+| Eviction after the hub's return | 227; 4.9x | 31; 1.1x | 32; 1.6x |
+
+The idle figures differ by more than the code explains, so each ratio is uncertain by about a half. Cap prunes are paced only while the live
+bytes shrink from one ballot to the next. Otherwise a high rate of small saves would fill the hubs.
+
+**Cost.** While uploads arrive, tiny segments are restored about four times more slowly, the census after a start takes two to
+three times as long, and a large excess is pruned at about 180 segments a second.
 
 ## What went wrong on the way
 
