@@ -62,4 +62,24 @@ exceeded the small cap. With the cache, three runs exceeded it briefly, by up to
 
 ## The three failures
 
-@@FAILURES@@
+[Performance](../docs/performance.md#failures) has the figures. Each run was stopped after about 5 minutes, so two ended before their last check.
+
+| Scenario | Checked | Not reached |
+|---|---|---|
+| `long-partition-even`, 2 million | Every listed ID and every file. Only 19,904 surplus copies were made in its 40 s. | |
+| `long-partition-isolated`, 2 million | Every listed ID | The end of repair, 2 minutes after the heal, and so the files. The lone hub probably rechecks all its 667,000 rows. |
+| `lagging-hubs`, 1 million | Every listed ID at six hubs and two sites, repeated uploads, and pulls | The files, which passed with 100,000. With 2 million, three minutes of setup left no time for the hubs' return. |
+| `catch-up-lost --segments 50000` | All 45,000 deliveries, by hash | |
+
+Two earlier runs of each split converged in 3.0 to 4.7 s.
+
+**Cap prunes are slow beside an unpaced repair.** In `lagging-hubs`, 5,376 prunes ended 56 s after the last save. The likely cause is that each of a
+ballot's many steps waits behind a batch of repair. That was not profiled.
+
+**Saves are slow during a catch-up, and that is open.** The restarted hub used 1.4 cores while sites downloaded only 210 MB/s, so it was not short of bandwidth. Six
+hubs and the probes shared 6 cores, whose load was not recorded. The run itself was not profiled. A substitute on 3 saturated cores got only as far as the start of the
+40 sites, with 20,000 lost segments. There, 36% of the hub's samples were in `ConnectionLimiter._scan_sockets`, with 1,800 descriptors, and 28% in rechecks of lost
+rows. Those are the first suspects.
+
+**A batch outlasted a short partition.** A holder can count a hub as absent before its acquirer does. The heal then changed no view at the acquirer, which
+finished its batch of up to 64 copies. A batch now also ends when a link changes.

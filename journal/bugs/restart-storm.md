@@ -1,4 +1,4 @@
-# Restart storm: lost segments starved uploads (not repeated at full size)
+# Restart storm: lost segments starved uploads (open in part)
 
 - **Found by** a model tester, on real processes at `91a5c58`.
 - **Symptom:** 40 sites reached one of three hubs, which was killed twice. With 50,000 lost segments, 170 of 541 uploads
@@ -32,3 +32,5 @@ overloaded, so only rows with a similar load compare.
 **Failed attempt:** the list fixes alone made the slowest saves worse, probably because pulls then walked all lost segments.
 
 **Cost:** up to about 40 MB of pages at a hub. While many segments are lost, sites notice a restored one later.
+
+**At full size** nothing stalls for minutes any more, but saves are [still slow](../repair-pacing.md#the-three-failures).
