@@ -82,4 +82,4 @@ hubs and the probes shared 6 cores, whose load was not recorded. The run itself 
 rows. Those are the first suspects.
 
 **A batch outlasted a short partition.** A holder can count a hub as absent before its acquirer does. The heal then changed no view at the acquirer, which
-finished its batch of up to 64 copies. A batch now also ends when a link changes.
+finished its batch of up to 64 copies. A batch now also ends when a hub becomes reachable.
