@@ -12,8 +12,8 @@ from replayhub.catalog.bitmap import BitMap64
 from replayhub.catalog.records import Add, Kind, get_kind
 from replayhub.catalog.settings import SiteRegistration, StorageCap
 from replayhub.catalog.view import Totals
-from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.concurrency import BackgroundPacer
+from replayhub.hub.catalog.catch_up import CatchUp
 from replayhub.hub.catalog.record_writer import RecordWriter
 from replayhub.hub.quorum.forwarding import relay_request
 from replayhub.hub.retention import capacity
