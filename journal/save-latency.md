@@ -5,7 +5,7 @@ random bytes saved up to 30% more slowly than in 0.2.0.
 
 **Method.** `python -m benchmarks.saves` runs several checkouts side by side, and they take turns save by save. With `--regions`, each node has a
 network namespace: 1 Gbit/s and 10 ms from a site to its hub, and 60 ms between hubs. Figures are medians in ms. "Idle" is an idle 32-core
-machine, which was available only once, after the first three changes. "Busy" is 3 cores for all nodes, on a machine with a load average of 20 to 90.
+machine, which was available only twice: after the first three changes, and at the end. "Busy" is 3 cores for all nodes, on a machine with a load average of 20 to 90.
 There, equal code differed by 10% in 25 saves, and only the cells of one run compare.
 
 ## `crop_int16`, 40 MB
@@ -13,6 +13,7 @@ There, equal code differed by 10% in 25 saves, and only the cells of one run com
 | Idle, six hubs, 7 saves | Queued | Saved | All nodes' CPU, until it is read |
 |---|---|---|---|
 | With the first three changes | 71 | 262 | 651 |
+| With all changes (another run, three hubs) | 63 | 236 | |
 | Without the second hub's add | 73 | 334 | 667 |
 | Without the Unix socket | 108 | 280 | 730 |
 | With one compression thread | 66 | 319 | 718 |
@@ -64,17 +65,20 @@ request, and makes a segment readable up to 9 ms later there, probably because i
 
 **Wrong guess.** I expected 25 ms for the arrival, and it took 57. Random bytes even saved more slowly: 208 against 163 ms (idle). I blamed
 the copy of each block into a second one, which also exceeded the pool, so a transfer now keeps the socket's blocks. On busy cores, the socket then gave
-339 against 354 ms. **The idle case was not measured again.**
+339 against 354 ms. **But that was not the cause:** idle, it is still 201 against 161 ms, and 182 with the copy. The timeline shows that the first hub, which now gets
+eight ranges at once, forwards almost nothing until it has received most of the file. The socket stays for random bytes too, because `publish` returns after
+74 instead of 126 ms, and a real link limits the upload anyway.
 
 ## Smaller changes
 
 | Change | By itself |
 |---|---|
 | A hub decodes and hashes all arrived bytes in one thread call | 27 ms instead of 41 for one file, and 27 ms of CPU instead of 49 |
-| The site keeps an arriving segment in memory for its upload | Nothing for random bytes on busy cores. Otherwise the compressor, now slower than the arrival, reads from the disk. |
+| The site keeps an arriving segment in memory for its upload | 236 against 239 ms for `crop_int16` (idle): within the noise. It spares reads from the disk. |
+| It keeps the socket's blocks without a copy | 236 against 237 ms, and queued after 63 instead of 67 (idle) |
 | The egress record is synced beside the compression | The trace had shown 5 ms after it. |
 | The header of a local body is read first | 96 against 99 ms for 4 MB: within the noise |
-| Files of up to 512 KiB are hashed inline and created by their write | Not measured alone. Three creations had taken 1.3 to 2.5 ms each. |
+| Files of up to 512 KiB are hashed inline and created by their write | 28 against 30 ms for 400 kB (idle). Equal code differed as much for 10 kB. |
 | The last zstd context is kept for 5 minutes | Not measured. A new one cost [about 25 ms](compression.md#the-codec). |
 | *Not kept:* three requests for an upload instead of eight | 643 against 339 ms for 40 MB |
 | *Not kept:* ranges of at least 1 or 2 MiB | 93 and 101 against 96 ms for 4 MB |
@@ -83,14 +87,15 @@ the copy of each block into a second one, which also exceeded the pool, so a tra
 
 ## Random bytes on loopback
 
-[Performance](../docs/performance.md#compression) has the saves: 80 of each size up to 400 kB, 50 of 4 MB and 14 of 40 MB, in one busy run.
+[Performance](../docs/performance.md#compression) has the idle run, of 30 small saves and 8 large ones. The busy one below had 80 of each size up to 400 kB, 50 of 4 MB and 14 of 40 MB.
 
-| The same run: 0.2.0, now | 10 kB | 100 kB | 400 kB | 4 MB | 40 MB |
+| Busy: 0.2.0, now | 10 kB | 100 kB | 400 kB | 4 MB | 40 MB |
 |---|---|---|---|---|---|
+| Saved | 37, 36 | 28, 27 | 66, 60 | 52, 59 | 229, 232 |
 | Queued | 16, 15 | 12, 12 | 30, 30 | 27, 25 | 187, 121 |
 | Readable at another site | 49, 53 | 37, 43 | 88, 89 | 78, 88 | 420, 462 |
 
-**4 MB is still 8 to 14% slower, and so is the time until a segment is readable, at most sizes.** A file of 4 MB is six requests on each hop, which
+**Idle, 40 MB is 46% slower, and readable after 420 instead of 317 ms. 4 MB is still 8 to 14% slower, and so is the time until a segment is readable, at most sizes.** A file of 4 MB is six requests on each hop, which
 all end together, so the hops do not overlap. 0.2.0 streamed one request. A small save's limit is its five syncs in sequence, of about 1 ms each:
 the egress record, the second copy, its name, and the add on two hubs. The rest is five requests and about ten thread switches.
 
