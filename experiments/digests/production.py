@@ -65,7 +65,7 @@ class RangeMerkleTree(VectorExchange):
         positions = self.compare_heads(remote_heads)
         shared_heads = {stream: min(head, remote_heads[stream]) for stream, head in self._catalog.vector.heads.items()}
         for stream, first, last in list_ranges(shared_heads, audit.PAGE_ID_COUNT):
-            dots = asyncio.run(auditor._find_differences(link, stream, (first, last)))
+            dots = asyncio.run(auditor._find_differences(link, stream, (first, last), root_hash=None))
             positions.update(map(self._catalog.get_position, dots))
         return positions
 
