@@ -116,11 +116,51 @@ All three collapses have one form: **a controller shrank for a delay that it had
 - **Cache fills take 0.9 s.** A fill asks the segment's two homes, of which one often lacks it, and never the hub that took the upload.
 - **Relays can send about half of a burst.** Three links of 1 Gbit/s serve ten sites, so the site links' bound needs the hubs' links too.
 
-## Second series: questions
+## Second series
 
-Traces of the series above show that a second copy left a busy hub at one block in 0.1 to 0.15 s, long after its bytes had arrived,
+Traces of the series above showed that a second copy left a busy hub at one block in 0.1 to 0.15 s, long after its bytes had arrived,
 and that a 500 Mbit/s site's window fell to 5 MB while its relays were slow. One machine has neither the delay nor the busy hubs. So:
 
 1. What do saves gain if one thread call takes all waiting blocks, and if an upload races only a hub that makes no progress?
 2. Do the slow sites fill their links with a longer delay target, and the hubs theirs with a larger window? What do saves lose?
 3. Does the planner with the restored tests' fixes do as well on real machines? What do ranges of 4 MiB gain, and a higher weight for late prefetches?
+
+Each row is one run of 75 s with random bytes, 12 relays and seed 203, whose site-link bound is 0.45 / 4.4 s. **Runs of one design differ by
+about a quarter, so only differences that repeat count.** Compare rows of one set of machines only. In set A, two hubs lost 25 to 30% of their busy time
+to steal. B replaced these two, and one of the new ones lost 53%. In C, every hub lost 30 to 72%.
+
+| Set | Design | Turnaround | Saves | Hubs in the first burst: MB/s, event loop % |
+|---|---|---|---|---|
+| A | The result above | 2.68 / 11.0 | 2.49 / 7.1 | 274, 64 |
+| A | **All waiting blocks in one thread call** | 2.25 / 11.5 | 2.18 / 5.8 | 300, 66 |
+| A | Also a delay target of 0.5 s at sites, and no race while the hub progresses | 1.91 / 12.2 | 1.80 / 6.1 | 294, 64 |
+| A | Also 60 ms of queue in the send window | 2.94 / 9.9 | 2.92 / 9.7 | 294, 62 |
+| A | Also **second copies count in the window** | 2.18 / 11.9 | 2.11 / 6.2 | 314, 66 |
+| A | Instead 0.5 s for the link and 0.2 s for each route, and 40 ms; **one query for a range of a fill** | 2.71 / 14.8 | 2.32 / 6.9 | 264, 61 |
+| A | That, and an overtaken range is repeated | 2.32 / 13.7 | 2.23 / 5.3 | 279, 63 |
+| A | Instead a refusal after 0.7 s | 2.05 / 14.8 | 1.95 / 5.7 | 287, 58 |
+| A | That, and ranges of 4 MiB | 1.60 / 14.2 | 1.47 / 5.1 | 317, 53 |
+| B | Only the thread calls and the single query | 2.47 / 12.6 | 2.44 / 7.1 | 288, 60 |
+| B | Also **ranges of 4 MiB** | 2.26 / 11.6 | 2.20 / 6.8 | 313, 54 |
+| B | Also 0.3 s at sites, and 40 ms with second copies counted | 1.93 / 11.3 | 1.72 / 6.8 | 278, 51 |
+| C | Before the [planner's fixes](restored-tests.md) | 5.46 / 25.9 | 4.73 / 11.4 | 249, 53 |
+| C | **With them** | 3.35 / 21.6 | 2.96 / 10.1 | 212, 48 |
+| C | Also ranges of 4 MiB | 2.39 / 23.4 | 2.24 / 7.1 | 245, 45 |
+| C | With them, **late prefetches like pulls, and 50 ms** | 3.13 / 15.4 | 2.72 / 9.4 | 266, 54 |
+| C | The same with ranges of 4 MiB | 2.64 / 14.8 | 2.56 / 6.7 | 281, 47 |
+
+- **The event loop's latency limited each upload.** A block needed about six iterations, and a busy hub's iterations take 10 to 50 ms.
+- **Ranges of 4 MiB** lowered the event loop's share and the median save in all four pairs. The runs used them for uploads too. Only downloads
+  have them now, because they failed the tests of an upload's failover and of repeated bytes.
+- **Late prefetches and the larger window** lowered p99 by a third in both pairs. They were not run apart. The window has its 50 ms only while
+  the link delivers under 95% of its highest rate, which keeps the queue of a full link short.
+
+### Wrong guesses
+
+- **That the second copy lacked a share of the link.** It mostly waited for its own hub's event loop.
+- **That slow sites only need a larger window.** With 0.5 s their links were no fuller, and with short route targets their ranges shrank. They lose
+  their link while the segments are not yet at their hub, and while the hubs, which share equally, are the limit. A fast site recovers that time, and they cannot.
+- **That late ranges of an upload come from packet loss.** Sites retransmitted almost nothing. One range of most first uploads takes 0.3 to 0.6 s,
+  probably on a new connection behind the upload's own queue. Repeating it (`experiments/overtaken_ranges.patch`) gained nothing that the runs could show,
+  and not racing a hub that progresses failed the test of a congested hub.
+- **That a later refusal would spare the hubs.** It halved the refusals, and doubled the races.
