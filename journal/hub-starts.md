@@ -65,7 +65,7 @@ Virtual time, 8 sites, seed 0, round trips of 88 ms on average. "Before" is the 
 |---|---|---|
 | Before | 280 | 1,846 |
 | With the catch-up, while two peers still got the sites' states | 242 | 891 |
-| With the sites' majority starts and other changes of that day | 231 | 821 |
+| With the sites' majority starts, and unrelated changes | 231 | 821 |
 
 | `python -m benchmarks.scale.simulated_starts`, before and now | 6 hubs | 24 hubs |
 |---|---|---|
@@ -75,6 +75,9 @@ Virtual time, 8 sites, seed 0, round trips of 88 ms on average. "Before" is the 
 | Requests other than syncs, pings and reports in the 25 s after a restart beside a silent hub | 530, 71 | 11,170, 409 |
 
 A start still costs two small requests in each direction for each peer, which list the sites' epochs and reports.
+
+Simulator seeds 1000 to 1199 pass. So do 1000 to 1119 of `--minority-down`, one of them only after the correction below. With real processes on saturated cores, and
+2 or 11 of 24 hubs down, all other hubs and four sites were restarted in turn, and every site saved.
 
 ## Replaced tests
 
