@@ -67,9 +67,9 @@ All ran on five saturated cores, so times are upper bounds from single runs.
 
 | Test | Now |
 |---|---|
-| Those of ES5, MH2 to MH4, MH6, JS5, HA3, HA6, LS2, K15, HO1, SE1 and X1 | They pass, in `tests/safety` and `tests/simulation`. |
+| Those of ES5, MH2 to MH4, MH6, JS5, HA3, LS2, K15, HO1, SE1 and X1 | They pass, in `tests/safety` and `tests/simulation`. |
 | A replaced process loads or rejects at a rolled-back site, and the recovery undoes it (`test_fenced_agents`, `test_reused_agent_names`, `test_site_rebuild`, `test_unchecked_rejections`) | The call itself must raise `AgentFencedError`. The final assertions are unchanged. |
-| An open fences although the site restarts before its start (three tests) | The successor makes one call first, because the restart drops its pending open. |
+| An open fences although the site restarts before its start (three tests) | The successor makes one call first, because the restart drops its pending open. Without that call they fail, so HA6 stays open. |
 | Loads, rewinds and commits succeed before the start (`test_session_reopening`, `test_unchecked_site`) | They wait or raise, while `publish` and `pull` work. The same segments must be delivered afterwards. |
 | `test_offline_load_outlasts_a_crash_at_the_end_of_the_recovery` | `test_load_at_a_rolled_back_site_outlasts_a_crash` and `test_adopted_commit_outlasts_a_crash_at_the_end_of_the_recovery` |
 | `test_restore_keeps_an_agent_that_a_rebuilt_site_never_knew` | Q4 drops that cursor: `test_agent_that_only_a_backup_knows_skips_nothing_after_its_restore`. |

@@ -22,3 +22,22 @@ def test_offline_fence_survives_the_loss_of_the_site_disk(world):
 def test_commit_at_a_site_outlasts_a_commit_at_its_clone(world):
     commit_after_open_at_clone(world, should_commit_at_clone=True)
     assert not list(world.open_agent().pull())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="HA6: a restart drops the pending opens")
+@pytest.mark.parametrize("is_replaced_open_pending", [False, True])
+def test_pending_open_fences_although_the_site_restarts(world, is_replaced_open_pending):
+    replaced_agent = world.open_agent()
+    world.site.take_backup()
+    world.roll_back_site(offline_seconds=20)
+    if is_replaced_open_pending:
+        replaced_agent = world.open_agent()
+    successor = world.open_agent()
+    world.site.crash()
+    world.site.start()
+    world.advance_time(40)
+    if is_replaced_open_pending:
+        successor.commit()
+    with pytest.raises(AgentFencedError):
+        replaced_agent.commit()
+    successor.commit()

@@ -2,11 +2,15 @@
 
 import pytest
 
+from replayhub import AgentFencedError
 from replayhub.transport.messages.safety import RemoveAgent
 from replayhub.transport.messages.status import GetStatus
 
 UNREPORTED_REMOVAL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K35: only the site's lost disk had the removal"
+)
+EVICTED_REMOVAL = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K35: a report lists only the latest removals"
 )
 AMBIGUOUS_REJECTION = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="NS1: a cursor does not record why it has a rejected dot"
@@ -47,3 +51,19 @@ def test_removed_agents_checkpoint_covers_what_it_had_skipped_or_learned(world, 
     successor = world.open_agent()
     successor.load_state_dict(checkpoint)
     assert not list(successor.pull())
+
+
+@pytest.mark.parametrize("later_removal_count", [0, pytest.param(1, marks=EVICTED_REMOVAL)])
+def test_removed_process_stays_fenced_after_a_restore(world, monkeypatch, later_removal_count):
+    monkeypatch.setattr("replayhub.site.reports.reporter.MAX_AGENT_COUNT", 1)  # The removals that a report lists.
+    agent = world.open_agent()
+    world.site.take_backup()
+    world.call_node(world.site, RemoveAgent("learner"))
+    for _ in range(later_removal_count):
+        world.open_agent("other")
+        world.call_node(world.site, RemoveAgent("other"))
+    world.rebuild_site(world.site.backup)
+    if world.call_node(world.site, GetStatus()).agents:
+        raise RuntimeError("The restore has undone a removal.")
+    with pytest.raises(AgentFencedError):
+        agent.commit()

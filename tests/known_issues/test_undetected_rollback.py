@@ -5,8 +5,11 @@ import contextlib
 import pytest
 
 from replayhub import SegmentPrunedError, UnavailableError
+from replayhub.transport.messages.agent import OpenAgent, Pull
 from replayhub.transport.messages.retention import PrepareCapPrune
 from replayhub.transport.messages.status import ListSegments
+from tests.harness.blocking_world import MIRROR_SECONDS
+from tests.simulation.agent import AGENT_TOKEN
 from tests.simulation.test_hub_clones import run_clone
 from tests.simulation.test_rollback_witnesses import restart_machines, roll_back_hub_behind_prune
 from tests.simulation.test_unconfirmed_hubs import roll_back_hub
@@ -73,3 +76,34 @@ def test_rolled_back_hub_does_not_deny_its_vote_for_a_cap_prune(world):
     roll_back_hub(world, restored_hub)
     with contextlib.suppress(UnavailableError):
         assert world.call_node(restored_hub, PrepareCapPrune((2, 1)), uninformed_hub.name).accepted_ids == victim_ids
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="EH6: a rebuilt site needs two complete hubs of three")
+def test_rebuilt_site_starts_while_one_hub_is_dead_and_another_has_restarted(world):
+    world.add_segments(1)
+    world.hubs[2].crash()
+    restart_machines(world, world.hubs[:1])
+    world.site.replace_disk()
+    restart_machines(world, [world.site])
+    world.advance_time(60)
+    world.site.node.check_ready()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X1: a resumed snapshot of memory repeats no start")
+def test_resumed_snapshot_of_memory_delivers_no_segment_twice_as_unseen(world):
+    """A paused process equals a snapshot of its memory. Its clone acts as the process that ran after the snapshot."""
+    site, [segment_id] = world.site, world.add_segments(1)
+    list(world.open_agent("prefetcher").pull())
+    world.advance_time(MIRROR_SECONDS)
+    site.take_backup()
+    site.process.paused_until = world.loop.time() + 30
+    with run_clone(world, site) as clone:
+        principal = clone.node.authenticate(AGENT_TOKEN)
+        world.run_coroutine(clone.node.handle_request(principal, OpenAgent("learner", "clone")), clone)
+        pull = Pull("learner", "clone", 1, 1, wait_seconds=5)
+        if not world.run_coroutine(clone.node.handle_request(principal, pull), clone).deliveries:
+            pytest.fail(f"The clone did not deliver {segment_id}.")
+        world.advance_time(MIRROR_SECONDS)
+    world.partition_machines([site])
+    world.advance_time(30)
+    assert [segment.id for segment in world.open_agent().pull() if not segment.redelivered] == []

@@ -15,7 +15,7 @@ def run_clone(world, machine):
     clone.start()
     try:
         world.advance_time(MIRROR_SECONDS)
-        yield
+        yield clone
     finally:
         clone.crash()
 
