@@ -133,3 +133,33 @@ delay, and **3 cores of a busy machine**. Each cell is one run, in alternation. 
 | Now | 3.3, 3.4, 4.2 | 9.9, 10.9, 17.3 | 1.41, 1.36, 1.52 | 6.9, 5.4, 3.5 |
 
 In the link model's `peak` with seed 1, p50 / p99 went from 0.59 / 11.9 s to 0.58 / 12.0 s with 12 relays, and from 14.3 / 41.0 s to 14.8 / 41.7 s without.
+
+# Tests that tickets and the hubs' catch-up had weakened
+
+A model that wrote none of those changes compared `tests/` with 20309d2, and ran the earlier form of each doubtful test.
+
+| Relaxation | Outcome |
+|---|---|
+| Three fencing tests got a call of the successor, and HA6 lost its row. | All three fail without that call. If both opens were pending, the older process even fences the newer. **HA6** is open again. A fix needs an order of pending opens that outlasts a restart, but not a restore. |
+| X1 had no test, as the simulator cannot copy a process. | A paused site and its clone have the same effect. The expected failure is back. |
+| EH6 no longer said that a rebuilt site waits while one of three hubs is down and another has restarted. | It still waits. The row says so, and has a test. |
+| K35 no longer named the limit of 1,000 removals. | The agent stays removed, but its process loses its fence. The row says so, and has a test. |
+| HO1 lost its row, but only one of its two causes had a test. | A drain also waits while the copies fail. |
+| SW1's test bounded the probes' delay instead of the backlog. | It bounds both. |
+| `test_touched_nodes_do_not_recover` started the third hub first. | Two hubs must again become ready without it. |
+| `test_unstarted_hubs` asserted internal state instead of a refusal. | The hub lists, by Q3. The listing must name the absent hub. |
+| Removal orders were tested only with tickets. | The 13 that must fence also run without one. |
+| The pause before an add was tested only with delegation disabled. | The second hub is paused too, with and without a prune. |
+| Range followers were tested only on files that are not deferred. | Both kinds. |
+| The planner's limit for ranges was doubled in both directions. | Uploads have the earlier limit. |
+| The tests of the eviction of disk states, and of idle hubs, were deleted. | Old epochs evict no current ones, and idle hubs store no versions. |
+
+The oracle has no new exemption, except for a site's recovery after an incomplete read of 2 or 3 voters. `tests/faults/checker.py` is unchanged.
+
+These stay weaker, by design. [Guarantees](../docs/guarantees.md#a-sites-start) or the HTTP API's page has each of them but the last.
+
+- Commits, loads, checkpoints and rejections wait for a site's start.
+- With one of three hubs down and another restarted, an intact site marks its deliveries as `redelivered`. So does every power loss.
+- A restore drops a cursor that only the backup has.
+- A request without a ticket is fenced if the site has lost its open. Six removal orders need the ticket.
+- A hub [can miss its rollback](hub-starts.md#complete-hubs) within one process. It still regains its records and replicas.

@@ -110,10 +110,15 @@ def test_touched_nodes_do_not_recover(start_network):
     nodes = [*network.hubs[:2], *network.sites]
     for node in network.nodes.values():
         node.kill()
-    network.hubs[2].start()  # Without it, no seal proves the site's disk.
     for node in nodes:
         run_shell(node, "chown -R $(id -u) data; chmod -R u+w data; cp -al data backup")
-        node.start()
+    for hub in network.hubs[:2]:
+        hub.start()
+    for hub in network.hubs[:2]:
+        hub.wait_until_ready()  # A recovery would await the third hub.
+    network.hubs[2].start()  # Without it, no seal proves the site's disk.
+    network.hubs[2].wait_until_ready()
+    network.sites[0].start()
     publish_saved(network.open_agent("writer"))
     assert not any("This node is recovering" in node.log_path.read_text() for node in nodes)
 

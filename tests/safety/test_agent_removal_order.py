@@ -10,7 +10,7 @@ from replayhub.transport.messages.safety import RemoveAgent
 from tests.harness.scripted_world import run_script
 
 
-def is_fenced_after(steps, session_id):
+def is_fenced_after(steps, session_id, has_ticket=True):
     """Run `steps`, of which any unknown one is the ID of a session to open. Then try to replace `session_id`."""
 
     async def script(world):
@@ -36,8 +36,9 @@ def is_fenced_after(steps, session_id):
                     await asyncio.sleep(30)
                 case _:
                     tickets[step] = (await call(OpenAgent("learner", step))).ticket
+        ticket = tickets[session_id] if has_ticket else ""
         try:
-            await call(OpenAgent("learner", "next", previous_session=session_id, ticket=tickets[session_id]))
+            await call(OpenAgent("learner", "next", previous_session=session_id, ticket=ticket))
         except AgentFencedError:
             return True
         return False
@@ -78,5 +79,6 @@ def test_session_after_the_removal_continues(steps):
         "old backup remove new report restore",
     ],
 )
-def test_session_before_the_removal_is_fenced(steps):
-    assert is_fenced_after(steps, "old")
+@pytest.mark.parametrize("has_ticket", [False, True])
+def test_session_before_the_removal_is_fenced(steps, has_ticket):
+    assert is_fenced_after(steps, "old", has_ticket)

@@ -97,3 +97,31 @@ def test_hub_without_a_copy_creates_no_add(had_copy):
         assert not list_authors(world)
 
     run_script(run_scenario)
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_second_hub_that_is_paused_before_its_add_loses_and_resurrects_nothing(is_pruned):
+    async def run_scenario(world):
+        upload, first_hub = world.create_upload(0), world.hubs[0]
+        author = find_second_hub(world, first_hub, upload).node.author
+        paused, resumed, append_add = asyncio.Event(), asyncio.Event(), author.append_add
+
+        async def wait_and_append(*arguments):
+            paused.set()
+            await resumed.wait()
+            return await append_add(*arguments)
+
+        author.append_add = wait_and_append
+        assert await start_upload(world, first_hub, upload) == "saved"
+        assert paused.is_set()
+        world.oracle.observe_saved(upload.id)
+        await asyncio.sleep(120)  # Several scrub passes and every retry of repair.
+        if is_pruned:
+            await world.prune_segments(first_hub, [upload.id])
+        resumed.set()
+        await asyncio.sleep(10)
+        await world.wait_until_settled()
+        assert world.oracle.count_copies(upload.id) == (0 if is_pruned else 2)
+        assert all((upload.id in list_segment_ids(hub)) != is_pruned for hub in world.hubs)
+
+    run_script(run_scenario)

@@ -83,3 +83,15 @@ def test_answer_of_an_undialled_hub_counts_only_with_its_records(world):
         assert informed_hub.name in inquiries[restored_hub.name].answers
     world.advance_time(15)
     assert not world.call_node(restored_hub, ListSegments()).segments
+
+
+def test_idle_hubs_stop_storing_the_versions_of_their_peers(world):
+    def read_versions():
+        return [hub.query("SELECT value FROM node_state WHERE key LIKE 'witness/%' ORDER BY key") for hub in world.hubs]
+
+    world.add_segments(3)
+    world.advance_time(10)
+    versions = read_versions()
+    assert [len(rows) for rows in versions] == [2, 2, 2]
+    world.advance_time(10)
+    assert read_versions() == versions

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
+from replayhub.errors import UnavailableError
 from replayhub.node.voter_sets import find_installed_set
 from replayhub.transport.messages.admin import RemoveHub
 from replayhub.transport.messages.quorum import Epoch, SyncSiteState
@@ -129,6 +130,20 @@ def test_discard_outlasts_the_drains_of_hubs_that_only_dial_out(world, monkeypat
         drain_hub(world, hub)
     world.advance_time(10)
     assert any(get_report(world, hub).discards for hub in world.hubs)
+
+
+@pytest.mark.parametrize("world", [4], indirect=True)
+def test_drain_waits_while_the_other_hubs_fail_to_store_its_reports(world, monkeypatch):
+    discard_without_hubs(world, monkeypatch, world.hubs[2:])
+    leaving_hub, survivor = world.hubs[0], world.hubs[-1]
+    with monkeypatch.context() as patch:
+        for hub in world.hubs[2:]:
+            patch.setattr(hub.node.reports, "adopt_copy", AsyncMock(side_effect=UnavailableError("Disk error.")))
+        world.call_node(survivor, RemoveHub(leaving_hub.name))
+        world.advance_time(60)
+        assert not survivor.node.catalog.settings.list_removed_hub_names()
+    world.run_coroutine(world.wait_until(survivor.node.catalog.settings.list_removed_hub_names))
+    assert all(get_report(world, hub).discards for hub in world.hubs[1:])
 
 
 def test_restarted_hub_copies_a_later_report_of_the_same_version(world):

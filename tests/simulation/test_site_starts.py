@@ -12,7 +12,7 @@ from replayhub.site.recovery.seal import Seal
 from replayhub.site.reports.epochs import Epochs
 from replayhub.site.reports.reporter import Reporter
 from replayhub.transport.messages.agent import Commit, GetInitialCheckpoint, OpenAgent, Pull, RejectSegment
-from replayhub.transport.messages.quorum import Epoch, SyncSiteState
+from replayhub.transport.messages.quorum import MAX_EPOCH_COUNT, Epoch, SyncSiteState
 from replayhub.transport.messages.replication import StoreSiteReport
 from replayhub.transport.messages.safety import DiscardOutbox, RemoveAgent
 from replayhub.transport.messages.status import GetStatus, ListSegments
@@ -409,3 +409,13 @@ def test_hub_refuses_an_epoch_that_could_exhaust_the_numbers():
             await world.create_channel(world.hubs[0], "site-0").call(SyncSiteState("site-0", new_epochs=[epoch]))
 
     run_script(script, site_count=1)
+
+
+@pytest.mark.parametrize("order", [list, reversed])
+def test_old_epochs_do_not_evict_current_ones(world, order):
+    old, current = ([Epoch(start + index, index) for index in range(MAX_EPOCH_COUNT)] for start in (100, 200))
+    site_name = world.site.name
+    world.site.crash()
+    for epochs in order([current, old]):
+        world.call_node(world.hubs[0], SyncSiteState(site_name, new_epochs=epochs), site_name)
+    assert world.call_node(world.hubs[0], SyncSiteState(site_name), site_name).epochs == current

@@ -41,6 +41,7 @@ def test_rolled_back_hub_awaits_an_added_hub_that_only_a_third_hub_has_seen(worl
     third_hub.start()
     roll_back_hub(world, restored_hub)
     assert restored_hub.node.catch_up.list_awaited_hubs() == [added_hub.name]
+    assert world.call_node(restored_hub, ListSegments()).absent_hubs == [added_hub.name]
 
 
 @pytest.mark.parametrize("world", [2, 3], indirect=True)

@@ -94,8 +94,9 @@ class Scenario:
         match instruction:
             case events.SendRequest(peer=peer):
                 assert peer != "site"
+                max_bytes = RANGE_BYTES if instruction.direction is Direction.UPLOAD else LONG_RANGE_BYTES
                 for part in instruction.ranges:
-                    assert 0 <= part.stop - part.start <= LONG_RANGE_BYTES
+                    assert 0 <= part.stop - part.start <= max_bytes
                     if part.start == part.stop:
                         assert self.list_senders(part.key, self.get_version(peer, part.key)) == {peer}
                     self.ranges[part.id] = peer, part

@@ -158,6 +158,7 @@ async def test_queue_is_short_again_after_the_link_has_slowed_down(start_seconds
     sender.link_rate = 125e6
     await sender.measure_rate(4, warm_up_seconds=12)
     assert max(sender.probe_delays) < 5e6 / sender.link_rate
+    assert max(sender.backlog_seconds) < 0.1 + 2 * RANGE_BYTES / sender.link_rate
 
 
 @pytest.mark.parametrize("max_rate", [0, 100e3, 2e6])
