@@ -1,6 +1,7 @@
 """A provisioned network of real processes on loopback."""
 
 import contextlib
+import functools
 import itertools
 
 import replayhub
@@ -9,6 +10,7 @@ from replayhub.deployment.config import NodeDirectory
 from replayhub.deployment.inventory import create_local_inventory
 from replayhub.deployment.local_network import LocalNetwork, reserve_ports
 from replayhub.deployment.provision import ADMIN_KIT_NAME, provision_network
+from replayhub.transport.messages.quorum import SyncSiteState
 from tests.harness.access import create_channel
 from tests.harness.commands import run_cli
 from tests.harness.node import Node
@@ -117,10 +119,14 @@ class Network(LocalNetwork):
         """Wait until every link to a hub is up, and every hub has caught up with all others.
 
         A ready node may still be backing off from a hub that started later, and then acts as if that hub were down.
+        A hub also copies the sites' reports from a quorum. Until then, a site's start counts it as starting (Q1).
         """
         for node in self.nodes.values():
             wait_until(lambda node=node: all(link.is_up for link in node.get_status().links))
         wait_until(lambda: not any(hub.get_status().unanswered_hubs for hub in self.hubs))
+        for site, hub in itertools.product(self.sites[:1], self.hubs):
+            get_state = functools.partial(self.create_site_channel(site, hub).call, SyncSiteState(site.name))
+            wait_until(lambda get_state=get_state: get_state().state == "started")
 
     def wait_until_settled(self, segment_ids):
         """Wait until the running hubs have no repair to do, and exactly two replica files of each segment."""
