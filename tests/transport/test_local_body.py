@@ -1,9 +1,14 @@
 """An agent on its site's host passes a large body through a Unix socket. The service is a stub."""
 
 import contextlib
+import gc
 import os
+import random
 import socket
+import sys
 import threading
+import traceback
+import weakref
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +20,7 @@ from replayhub.transport.local_body import LOCAL_BODY_HEADER, LocalBodySender
 from replayhub.transport.messages.base import Upload, UploadResult
 from replayhub.transport.service import Principal
 from tests.harness import wait_until
+from tests.harness.interrupts import run_with_interrupt
 from tests.transport.test_server import SEGMENT_ID, StubNode
 
 CHUNKS = [b"header", os.urandom(5_000_000), b"", os.urandom(4_500_001)]
@@ -62,7 +68,9 @@ def http_body(monkeypatch):
 
 
 def list_transfer_threads():
-    return [thread for thread in threading.enumerate() if "local-body" in thread.name]
+    frames = (frame for top in sys._current_frames().values() for frame, _ in traceback.walk_stack(top))
+    senders = [frame.f_code for frame in frames if frame.f_code is LocalBodySender._send_body.__code__]
+    return senders + [thread for thread in threading.enumerate() if "local-body" in thread.name]
 
 
 def test_body_bypasses_tls(node, http_body):
@@ -119,3 +127,20 @@ def test_peer_without_the_secret_reads_nothing():
             other_process.sendall(bytes(32))
             assert other_process.recv(4) == b""
     assert sender.sent_bytes == 0
+
+
+def test_interrupted_offer_keeps_no_reference_to_its_body():
+    generator, senders = random.Random(0), weakref.WeakSet()
+
+    def offer_body():
+        senders.add(sender := LocalBodySender([b"rows"], 1))
+        with sender.serve_body():
+            pass
+
+    def are_senders_released():
+        gc.collect()
+        return not senders
+
+    for _ in range(3000):
+        run_with_interrupt(offer_body, generator.uniform(1e-6, 3e-4))
+    wait_until(are_senders_released)

@@ -7,6 +7,7 @@ no other socket, and no other process of the host can read the body. The name in
 between them is not bypassed.
 """
 
+import _thread
 import asyncio
 import contextlib
 import hmac
@@ -14,7 +15,6 @@ import itertools
 import secrets
 import socket
 import struct
-import threading
 from collections import deque
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -85,7 +85,8 @@ class LocalBodySender:
                 listener.bind(self._address)
                 listener.listen()
                 stack.callback(self._stop_sending, listener)
-                threading.Thread(target=self._send_body, args=(listener,), name="local-body", daemon=True).start()
+                # `threading.Thread.start` would turn a KeyboardInterrupt into a RuntimeError, or keep the body for ever.
+                _thread.start_new_thread(self._send_body, (listener,))
             except (OSError, RuntimeError) as error:
                 raise NotFoundError(f"Cannot offer the body on a Unix socket: {error}.") from error
             yield
