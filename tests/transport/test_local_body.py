@@ -1,9 +1,11 @@
 """An agent on its site's host passes a large body through a Unix socket. The service is a stub."""
 
 import contextlib
+import errno
 import gc
 import os
 import random
+import select
 import socket
 import sys
 import threading
@@ -86,6 +88,18 @@ def test_body_is_sent_by_http_if_the_site_cannot_connect(node, http_body, monkey
     assert http_body.byte_count == UPLOAD.size
 
 
+@pytest.mark.parametrize("has_site_connected", [False, True])
+def test_body_is_sent_by_http_if_the_agent_has_no_descriptor_to_accept(node, monkeypatch, has_site_connected):
+    def fail_to_accept(listener):
+        if has_site_connected:
+            select.select([listener], [], [])
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+    monkeypatch.setattr(socket.socket, "accept", fail_to_accept)
+    node.run_client(lambda: node.channel.put_segment(UPLOAD, CHUNKS))
+    assert node.service.bodies[-1] == b"".join(CHUNKS)
+
+
 def test_refusal_reaches_the_agent_and_ends_both_threads(node):
     def publish_segment():
         with pytest.raises(SchemaMismatchError):
@@ -129,7 +143,8 @@ def test_peer_without_the_secret_reads_nothing():
     assert sender.sent_bytes == 0
 
 
-def test_interrupted_offer_keeps_no_reference_to_its_body():
+def test_interrupted_offer_keeps_no_reference_to_its_body(monkeypatch):
+    monkeypatch.setattr(local_body, "INACTIVITY_TIMEOUT_SECONDS", 0.1)
     generator, senders = random.Random(0), weakref.WeakSet()
 
     def offer_body():

@@ -66,6 +66,13 @@ def _shut_down(connection: socket.socket) -> None:
         connection.shutdown(socket.SHUT_RDWR)
 
 
+def _set_receive_timeout(connection: socket.socket) -> None:
+    """With Python's own timeout, MSG_WAITALL would have no effect, and `shutdown` would end no `accept`."""
+    connection.setblocking(True)
+    timeout = struct.pack("ll", *divmod(round(INACTIVITY_TIMEOUT_SECONDS * 1e6), 10**6))
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
+
+
 class LocalBodySender:
     def __init__(self, chunks: Sequence[Chunk], site_port: int) -> None:
         self.secret = secrets.token_hex(16)
@@ -74,6 +81,7 @@ class LocalBodySender:
         self._address = _derive_address(self.secret, site_port)
         self._connection: socket.socket | None = None
         self._is_stopped = False
+        self._accept_failure: str | None = None
 
     @contextlib.contextmanager
     def serve_body(self) -> Iterator[None]:
@@ -81,15 +89,20 @@ class LocalBodySender:
         with contextlib.ExitStack() as stack:
             try:
                 listener = stack.enter_context(socket.socket(socket.AF_UNIX))
-                listener.settimeout(None)
+                _set_receive_timeout(listener)  # It ends the thread if an interrupt skips `_stop_sending`.
                 listener.bind(self._address)
                 listener.listen()
                 stack.callback(self._stop_sending, listener)
-                # `threading.Thread.start` would turn a KeyboardInterrupt into a RuntimeError, or keep the body for ever.
+                # `threading.Thread.start` can turn a KeyboardInterrupt into a RuntimeError, or leak the body.
                 _thread.start_new_thread(self._send_body, (listener,))
             except (OSError, RuntimeError) as error:
                 raise NotFoundError(f"Cannot offer the body on a Unix socket: {error}.") from error
-            yield
+            try:
+                yield
+            except UnreachableError:
+                if self._accept_failure:
+                    raise NotFoundError(f"Cannot accept the site's connection: {self._accept_failure}.") from None
+                raise
 
     def _stop_sending(self, listener: socket.socket) -> None:
         self._is_stopped = True
@@ -111,7 +124,13 @@ class LocalBodySender:
     def _accept_site(self, listener: socket.socket) -> socket.socket:
         proof = _derive_proof(self.secret)
         while True:
-            connection, _ = listener.accept()
+            try:
+                connection, _ = listener.accept()
+            except OSError as error:
+                if not self._is_stopped:  # The listener may have taken the last descriptor.
+                    self._accept_failure = str(error)
+                    listener.close()  # The site would otherwise wait for the body until its timeout.
+                raise
             connection.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
             with contextlib.suppress(OSError):
                 if hmac.compare_digest(connection.recv(len(proof)), proof):
@@ -130,9 +149,7 @@ def connect_to_sender(secret: str, own_port: int) -> Iterator[socket.socket]:
             connection.send(_derive_proof(secret), socket.MSG_NOSIGNAL)
         except OSError as error:
             raise NotFoundError(f"Cannot connect to the socket of {LOCAL_BODY_HEADER}: {error.strerror}.") from error
-        connection.setblocking(True)  # With Python's own timeout, MSG_WAITALL would have no effect.
-        timeout = struct.pack("ll", *divmod(round(INACTIVITY_TIMEOUT_SECONDS * 1e6), 10**6))
-        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeout)
+        _set_receive_timeout(connection)
         yield connection
 
 
