@@ -18,7 +18,7 @@ from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.reader import LocateSegment
 from replayhub.transport.messages.status import SegmentEntry
 from tests.harness import compute_sorted_hashes, pull_segments, wait_until
-from tests.harness.https import send_request
+from tests.harness.https import send_request, start_request
 from tests.harness.node import HOOK_DIRECTORY
 from tests.harness.stored_files import build_stored_file, create_transitions, serialize_arrays
 from tests.network.test_compression import save_transitions
@@ -129,6 +129,23 @@ def test_remote_agent_downloads_the_stored_file(start_network, tmp_path):
         assert {segment.id: segment.data for segment in pull_segments(agent, 1)} == contents
     with site.channel.get_segment(*contents, as_stored=True) as (size, chunks):
         assert size == len(b"".join(chunks)) < SEGMENT_BYTES / 5
+
+
+def test_slow_downloads_of_a_compressed_segment_do_not_exclude_others(start_network):
+    network = start_network(2, 2, site_config={"memory_cache_size": "1 B"})
+    site, (segment_id, data) = network.sites[1], save_transitions(network, 30_000_000)  # It exceeds the socket buffers.
+    network.wait_until_listed([segment_id])
+    path = f"/v1/segments/{segment_id}"
+
+    with contextlib.ExitStack() as stack:
+        connections = (
+            stack.enter_context(contextlib.closing(start_request(site.channel, "GET", path))) for _ in range(6)
+        )
+        responses = [connection.getresponse() for connection in connections]
+        assert [response.status for response in responses] == [200] * 6
+        assert send_request(site.channel, "GET", path, headers={"Range": "bytes=7-99"}).body == data[7:100]
+        assert all(response.read() == data for response in responses)
+    wait_until(lambda: not site.list_temporary_files())
 
 
 def test_compressed_cached_copy_restores_a_segment_that_all_hubs_have_lost(start_network):

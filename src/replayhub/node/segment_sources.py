@@ -11,6 +11,7 @@ from replayhub.segment.stored_file import PREAMBLE_FIELD_BYTES, Preamble, Stored
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.chunks import read_range
 from replayhub.store.decompression import decompress_chunks
+from replayhub.store.files import SegmentFiles
 from replayhub.store.volume import Chunk, DiskError
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.service import DECODED_READ, Download, ReadRequest, SegmentSource
@@ -24,9 +25,13 @@ async def open_segment_source(
     *,
     may_fetch: bool,
     may_follow: bool = False,
+    may_spool: bool = False,
     request: ReadRequest = DECODED_READ,
 ) -> AsyncIterator[SegmentSource]:
-    """Like `Node.open_segment_file`, but stream the segment if the cache cannot store its download."""
+    """Like `Node.open_segment_file`, but stream the segment if the cache cannot store its download.
+
+    With `may_spool`, a local file is decoded to a temporary one if slower readers hold the slots of `decoding_pool`.
+    """
     as_stored = request.as_stored
     async with contextlib.AsyncExitStack() as stack:
         try:
@@ -40,6 +45,7 @@ async def open_segment_source(
                 yield await stack.enter_async_context(forward_ranges(node, segment_id))
                 return
             source, preamble = await stack.enter_async_context(_pass_through(node, segment_id))
+            may_spool = False
         else:
             if source.etag and as_stored:  # The file is still arriving, and its preamble may come last.
                 yield source
@@ -48,8 +54,12 @@ async def open_segment_source(
             preamble = decode_preamble(prefix)
             stack.enter_context(_translate_local_damage(segment_id))
         if preamble and not as_stored:
-            await stack.enter_async_context(node.decoding_pool.admit(client))
-            source = _decode_source(node, segment_id, source, preamble.segment_size)
+            source, spooled = _decode_source(node, segment_id, source, preamble.segment_size), None
+            if may_spool and node.decoding_pool.is_full(client):
+                spooled = await _spool_source(node.cache.files, segment_id, source, stack)
+            if not spooled:
+                await stack.enter_async_context(node.decoding_pool.admit(client))
+            source = spooled or source
         yield source._replace(etag=preamble.checksum if preamble and as_stored else segment_id)
 
 
@@ -78,6 +88,21 @@ def _decode_source(node: Node, segment_id: str, stored: SegmentSource, segment_s
         return _read_verified_range(node, SegmentVerifier, segment_id, segment_size, read_decoded(), start, stop)
 
     return SegmentSource(segment_size, read_chunks)
+
+
+async def _spool_source(
+    files: SegmentFiles, segment_id: str, decoded: SegmentSource, stack: contextlib.AsyncExitStack
+) -> SegmentSource | None:
+    """Copy `decoded` to a deleted file, whose reader then holds no zstd window. Return None if the disk cannot."""
+    with contextlib.suppress(StorageFullError, DiskError):
+        async with (
+            files.decompression_slots,
+            files.create_incoming(segment_id, decoded.size) as incoming,
+            contextlib.aclosing(decoded.read_chunks(0, decoded.size)) as chunks,
+        ):
+            await incoming.receive(chunks)
+            return SegmentSource(decoded.size, stack.enter_context(incoming.open_follower()))
+    return None
 
 
 @contextlib.asynccontextmanager

@@ -44,6 +44,12 @@ class AdmissionPool:
     def active_count(self) -> int:
         return self._active_counts.total()
 
+    def is_full(self, client: str) -> bool:
+        """Return whether a request of `client` would have to wait."""
+        is_reserved = self._has_client_reservations and not self._active_counts[client]
+        is_at_limit = self.active_count >= self._slot_count or self._active_counts[client] >= self._client_slot_count
+        return is_at_limit and not is_reserved
+
     @contextlib.asynccontextmanager
     async def admit(self, client: str) -> AsyncIterator[None]:
         if len(self._queues.get(client, ())) >= self._client_queue_length:
@@ -69,9 +75,7 @@ class AdmissionPool:
     def _grant_slots(self) -> None:
         while self._queues:
             client = min(self._queues, key=self._active_counts.__getitem__)
-            is_reserved = self._has_client_reservations and not self._active_counts[client]
-            is_full = self.active_count >= self._slot_count or self._active_counts[client] >= self._client_slot_count
-            if is_full and not is_reserved:
+            if self.is_full(client):
                 return
             granted = self._queues[client][0]
             self._dequeue(client, granted)

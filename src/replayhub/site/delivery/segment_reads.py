@@ -45,8 +45,9 @@ class SegmentReads:
                 if self._memory and not as_stored and (data := self._memory.map_segment(segment_id)):
                     source = SegmentSource(len(data), functools.partial(_read_memory, data), segment_id)
                 else:
+                    request = ReadRequest(as_stored)
                     source = await stack.enter_async_context(
-                        open_segment_source(node, client, segment_id, may_fetch=True, request=ReadRequest(as_stored))
+                        open_segment_source(node, client, segment_id, may_fetch=True, may_spool=True, request=request)
                     )
             # No range is located for native sending, whose refusals only a node's client retries.
             yield SegmentSource(source.size, source.read_chunks, source.etag)
