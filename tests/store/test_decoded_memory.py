@@ -102,6 +102,12 @@ def test_configured_size_and_age_limit_the_memory(limits, monkeypatch, max_bytes
     run_with_memory(script, max_bytes)
 
 
+def write_files(directory, contents):
+    for name, text in contents.items():
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(f"{text}\n")
+
+
 @pytest.mark.parametrize(
     ("groups", "files"),
     [
@@ -116,10 +122,18 @@ def test_configured_size_and_age_limit_the_memory(limits, monkeypatch, max_bytes
 def test_limits_of_the_host_and_its_control_groups_are_read(tmp_path, groups, files):
     contents = {f"sys/fs/cgroup/{name}": text for name, text in files.items()}
     contents |= {"proc/meminfo": "MemTotal: 4 kB\nMemAvailable: 3 kB\nHugePages_Total: 0", "proc/self/cgroup": groups}
-    for name, text in contents.items():
-        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
-        (tmp_path / name).write_text(f"{text}\n")
+    write_files(tmp_path, contents)
     assert list(read_memory_limits(tmp_path)) == [(4096, 3072), (900, 600)]
+
+
+@pytest.mark.parametrize(
+    ("overcommit_mode", "expected_limits"), [(0, [(4096, 3072)]), (2, [(4096, 3072), (2048, 1024)])]
+)
+def test_commit_limit_counts_only_if_the_kernel_enforces_it(tmp_path, overcommit_mode, expected_limits):
+    meminfo = "MemTotal: 4 kB\nMemAvailable: 3 kB\nCommitLimit: 2 kB\nCommitted_AS: 1 kB"
+    contents = {"meminfo": meminfo, "self/cgroup": "0::/", "sys/vm/overcommit_memory": overcommit_mode}
+    write_files(tmp_path / "proc", contents)
+    assert list(read_memory_limits(tmp_path)) == expected_limits
 
 
 def decode_frame(segment_id, data, frame, *, is_verified):

@@ -10,6 +10,7 @@ _CONTROLLERS = {
     "": (("memory.max", "memory.high"), ("anon", "shmem")),
     "memory": (("memory.limit_in_bytes",), ("total_rss", "total_shmem")),
 }
+_STRICT_OVERCOMMIT_MODE = 2  # Beyond CommitLimit, a write to a memfd raises SIGBUS, however much memory is free.
 
 
 class MemoryLimit(NamedTuple):
@@ -25,6 +26,10 @@ def read_memory_limits(root: Path = Path("/")) -> Iterator[MemoryLimit]:
     """Raise OSError if /proc is unreadable."""
     kibibytes = _read_counters(root / "proc/meminfo")
     yield (host := MemoryLimit(1024 * kibibytes["MemTotal:"], 1024 * kibibytes["MemAvailable:"]))
+    with contextlib.suppress(FileNotFoundError):
+        if int((root / "proc/sys/vm/overcommit_memory").read_text()) == _STRICT_OVERCOMMIT_MODE:
+            commit_limit = kibibytes["CommitLimit:"]
+            yield MemoryLimit(1024 * commit_limit, 1024 * (commit_limit - kibibytes["Committed_AS:"]))
     for line in (root / "proc/self/cgroup").read_text().splitlines():
         _, controller, group = line.split(":", 2)
         limit_names, counter_names = _CONTROLLERS.get(controller, ((), ()))
