@@ -27,6 +27,9 @@ No run lost, repeated or resurrected a segment.
 | Shared memory is closed right after `publish`, 300 times | No `BufferError`. |
 | Four prunes of 20,000 in 150,000, each while a node rebuilds and is killed twice, and a hub once | Equal listings, no audit fault, and one index entry for each ID. |
 | Two hubs in turn are restored under caps, with a usage index from before a prune of 45,000, and killed during the start | No further prune. |
+| Two sites share a port on two addresses, and one is killed and restarted | All 25 publications are saved. |
+| An agent's mount namespace hides the site's data | It gets all 6 segments, 3 from the site's memory, and publishes. |
+| A hub is killed twice around the start of `verify`, and loses a replica file, in four rounds | The replica is restored, and `verify` counts all 1,500 segments. |
 
 ## Costs that remain
 
@@ -35,4 +38,4 @@ No run lost, repeated or resurrected a segment.
 - **Reading ahead needs address space.** Under `RLIMIT_AS`, a pull of 20 MB segments raised `MemoryError` with 250 MB to spare, and
   succeeded with 400 MB.
 
-Not run: a control group's limit, separate network or mount namespaces, two sites on one port, and kills during `verify` or a census.
+Not run: a control group's limit, separate network namespaces, and a kill in the middle of a long census.
