@@ -1,7 +1,7 @@
 """F2 to its end: a hub restarts, and 150 agents at 40 sites pull and verify every segment that they missed.
 
 All sites prefer that hub. The segments are `crop_int16`, which shrinks about 15 times, and each site caches only a few.
-A quarter of the cores is reserved for the hubs and the publishers, as if those had their own hosts.
+That hub has an eighth of the cores, and the other hubs and the publishers a quarter, as if they had their own hosts.
 """
 
 import contextlib
@@ -92,6 +92,7 @@ def _report_load(hubs: list[LocalNode], sites: list[LocalNode], seconds: float, 
 class CatchUp:
     network: ScaleNetwork
     pool: ProcessPoolExecutor
+    hub_cores: list[int]  # Of the restarted hub.
     site_cores: list[int]
 
     def __post_init__(self) -> None:
@@ -105,7 +106,10 @@ class CatchUp:
         cache_size = f"{CACHED_SEGMENT_COUNT * segment_bytes}B"
         configure_nodes(self.network.list_nodes("site"), preferred_hub=self._hubs[0].name, cache_size=cache_size)
         configure_nodes(self._sites, prefetch_tasks=PULLED_TASKS)
-        start_nodes([*self._hubs, self._probe_site])
+        with _use_cores(self.hub_cores):
+            self._hubs[0].start()
+        start_nodes([*self._hubs[1:], self._probe_site])
+        self._hubs[0].wait_until_ready()
         wait_until(lambda: sum(get_status(hub).lost_count for hub in self._hubs) == 2 * lost_count, "the losses", 0.5)
         with _use_cores(self.site_cores):
             start_nodes(self._sites)
@@ -138,7 +142,8 @@ class CatchUp:
                 hub.kill()
                 with _use_cores(self.site_cores):
                     start_nodes(self._sites)
-                start_nodes([hub])
+                with _use_cores(self.hub_cores):
+                    start_nodes([hub])
                 start_time = time.time()
                 futures = [self.pool.submit(_pull_missed, *agent, segment_ids) for agent in self._agents]
                 with probe_uploads(probe_site, hub, UPLOAD_PAUSE_SECONDS) as loaded:
@@ -151,13 +156,14 @@ class CatchUp:
 def run_lost_scenario(scale: Scale, duration_seconds: float, missed_count: int, segment_bytes: int) -> None:
     """The history has no payloads, so each agent also waits for that many lost segments."""
     cores = sorted(os.sched_getaffinity(0))
-    hub_core_count = max(1, len(cores) // 4)
-    site_cores = cores[hub_core_count:] or cores
+    eighth = len(cores) // 8
+    groups = cores[:eighth], cores[eighth : 3 * eighth], cores[3 * eighth :]
+    hub_cores, other_cores, site_cores = (group or cores for group in groups)
     with ProcessPoolExecutor(AGENT_COUNT, multiprocessing.get_context("fork")) as pool:
         with _use_cores(site_cores):
             pool.submit(time.time).result()  # Forks every worker now, so that none inherits a node's pipe.
-        with _use_cores(cores[:hub_core_count]), create_network(scale, SITE_COUNT + 1) as network:
-            catch_up = CatchUp(network, pool, site_cores)
+        with _use_cores(other_cores), create_network(scale, SITE_COUNT + 1) as network:
+            catch_up = CatchUp(network, pool, hub_cores, site_cores)
             catch_up.prepare_nodes(scale.segment_count, segment_bytes)
             catch_up.measure_restart(catch_up.publish_missed(missed_count, segment_bytes), duration_seconds)
 
