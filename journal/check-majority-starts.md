@@ -1,6 +1,6 @@
 # An independent check of majority starts
 
-[Majority starts](quorum.md) run beside the rollback check and the cursor merge of 0.2.0, and the model does not cover that mixture.
+[Majority starts](quorum.md) then ran beside the rollback check and the cursor merge of 0.2.0, and the model did not cover that mixture.
 A reviewer who wrote none of the code checked it against P3 and P5. The machine was saturated, so there are no timings.
 
 ## Findings

@@ -1,7 +1,7 @@
 # Open leads
 
 Model testers left these leads open. Each comes from reading the code, unless it says otherwise.
-The other open bugs are in the README's [known issues](../docs/known-issues.md).
+The other open bugs are in [Known issues](../docs/known-issues.md).
 
 ## Reproduced, but without a test
 
@@ -35,7 +35,6 @@ Each was shown once on real processes. No fix was tried.
 
 ## Sites and clients
 
-- `_merge_progress` judges a removed process's rejections by the last session only, so a later offline open may keep them.
 - A `load_state_dict` that raised `UnavailableError` stays pending, and should take effect at the next call.
 - After a prune of everything, a new run of `examples/numpy_loop.py` repeats the pruned bytes, so it should fail on an empty buffer.
 - A backup medium that rounds modification times should make a restored site hold discarded files instead of deleting them.
@@ -46,7 +45,6 @@ Each was shown once on real processes. No fix was tried.
   with 0, although the first publication was sent.
 - A site that cannot list its outbox's records refuses a discard without a hold, so it may upload the segment before the retry.
 - `outbox discard --agent` may miss a segment of which one publication has a record and another has none.
-- One `agent remove` can record 17 creation IDs, and a report has space for 8, so those of earlier agents of that name are dropped.
 - An `AgentFencedError` from `publish` may not make the process remember its fence, unlike one from another call.
 - A retried sample is drawn again. During a partial outage, a prune or an add in an earlier stream shifts its ranks, so it may
   load many more than `count` segments. Adds at the end alone did not show it.
@@ -106,7 +104,7 @@ Most of these were seen once, on an overloaded machine.
 
 - Few random seeds prune: with K3's rule restored, 35 capped seeds passed, of which 5 pruned. A scripted test catches that rule.
 - After a hub's rollback that only some peers can reveal, the oracle exempts that hub from P3 and P5 (K7), and no further
-  disk is lost, until its rollback check ends.
+  disk is lost, until it is complete or recovers.
 - A simulated power loss keeps modification times that were not synced.
 - `test_site_reports.py` passes if only `_informed_sessions` is broken, because a second trigger repeats the report.
 - RM2's test fails if the cap overrun is disabled, but passed on the source from before that fix.

@@ -9,17 +9,19 @@ report a change as confirmed.
 
 ## State
 
-| Step | State |
-|---|---|
-| 1. Q1, with forwarding | Built: `hub/quorum/quorum_sync.py`. The simulator's oracle checks that no complete read misses a confirmed prune. |
-| 2. Q8, voter changes | Modelled, then built: `hub/quorum/voter_changes.py`. |
-| 3. Q2 | Built for prunes, imports, schemas, site access, reissues, member changes and discards. Not for site additions. Rejections, agent removals and token replacements say whether they are confirmed. |
-| 3. Q3 for hubs | Built. A rebuilt hub lists, saves, syncs, serves and prunes by ID after its read. It does not vote on cap prunes, and its copies do not count for evictions, until every member has answered. |
-| 4 and 5. Q3 to Q7 for sites | Built: `site/recovery/`, `site/reports/`. The site's rollback check and the cursor merge are deleted. See [Tickets](tickets.md). |
+All of it is built. The rollback check and the cursor merge of 0.2.0 are deleted.
 
-The rollback check (R11) and the recovery (R12) still run. For a hub, together they are what the design calls *complete*: drains,
-recalls by selector, dead-hub removals, cap votes and the end of a presumption rely on them. A hub also still lists once all peers
-have answered its rollback check, because that works over one-way links, where a hub that nobody can dial answers no sync.
+| Rules | Code | Notes |
+|---|---|---|
+| Q1, with forwarding | `hub/quorum/quorum_sync.py` | It asks the nearest majority and one spare hub first. The simulator's oracle checks that no complete read misses a confirmed prune. |
+| Q8, voter changes | `hub/quorum/voter_changes.py` | Modelled, then built. |
+| Q2 | `client/confirmation.py` | Prunes, imports, schemas, site access, reissues, member changes and discards need a confirmation. Site additions, rejections, agent removals and token replacements only say whether they have one. |
+| Q3 for hubs, and Q9 | `hub/catalog/catch_up.py`, `hub/retention/paxos.py` | A rebuilt hub lists, saves, syncs, serves, prunes by ID and votes on cap prunes after its read. Its copies count for evictions only once every member has answered. See [Hub starts](hub-starts.md). |
+| Q3 to Q7 for sites | `site/recovery/`, `site/reports/` | See [Tickets](tickets.md). |
+
+A hub is *complete* once it has caught up with every member since its start (R11). Drains, recalls by selector, dead-hub removals and
+the end of a presumption rely on that. A complete hub also lists without a read, because a catch-up works over one-way links, where a
+hub that nobody can dial answers no sync.
 
 ## Sites
 
@@ -33,12 +35,6 @@ What was wrong at first:
   then flagged everything, and a seal at the hubs can be replayed unless its use leaves an epoch. So every such start takes one.
 - **Sites do not know the first voters**, which are only in the hubs' `node.json`. No read completed until the answers carried them.
 - **`hub remove --abandon-last-copies` exited with 1** for the first of two dead hubs of four, which broke the runbook's procedure.
-
-### The remaining plan
-
-1. For hubs, replace the rollback check with "has caught up with every peer", and delete `hub/recovery/disk_*.py`. Cap votes need a
-   model first: with two of six hubs down and a third restarted, no cap prune has a majority.
-2. Send the hubs' syncs to a majority instead of to every hub. Their cost still grows with the number of hubs.
 
 ## Fault model
 
@@ -127,8 +123,8 @@ Single runs of real processes on loopback, on three saturated cores, so the time
 A site with two of six hubs down saved and delivered 1.6 s after its restart, and 3.5 s after its rebuild (four saturated cores, single
 runs). With 11 of 24 hubs down, all other hubs and four sites were restarted in turn, and every site saved.
 
-A confirmation at three hubs took 45 ms at the median of 20, and 23 ms with one down. A sync asks every reachable hub twice, so its
-cost still grows with their number. It also waits up to 3 s for a paused hub whose link is not yet down.
+A confirmation at three hubs took 45 ms at the median of 20, and 23 ms with one down. That was while a sync asked every reachable hub twice,
+and waited up to 3 s for a paused one. [Hub starts](hub-starts.md#measurements) has the later figures.
 
 Simulator seeds 40 to 139 pass, with 89 confirmations, 56 refused ones, and 200 complete reads that were checked against an earlier
 confirmation. `--minority-down` keeps two of six hubs down while the others crash, are wiped and are rolled back unseen.

@@ -25,7 +25,7 @@ from tests.simulation.machine import Machine
 
 LATENCY_SECONDS = 0.04
 PHASE_SECONDS = 10
-SETTLING_SECONDS = 25  # The rollback inquiries of the start have expired by then.
+SETTLING_SECONDS = 25  # The requests of the nodes' starts have ended by then.
 FAULT_COUNT = 12
 RECONNECTION_SECONDS = 4.37  # No multiple of a poll interval.
 

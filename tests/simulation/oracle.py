@@ -50,7 +50,7 @@ class Oracle:
         self.pruned_ids = set()  # In effect on some node.
         self.discarded_ids = set()  # A script has asked a site to delete them.
         self.confirmed_pruned_ids = set()  # A hub has reported that a majority stores their prunes.
-        self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until their check ends.
+        self.undetected_rollback_names = set()  # Hubs after a partly seen rollback, until they catch up.
         self.unproven_counts = Counter()  # By site name: the recoveries of disks without a known loss (Q7).
         self.unconfirmed_end_times = {}  # By node name: when it last became complete, or infinity.
         # The promises allow one hub to lose data at a time. Until that loss is repaired, one copy must suffice.

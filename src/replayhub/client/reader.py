@@ -87,7 +87,7 @@ class Reader:
     def find_excluded(self, segment_ids: Iterable[str], *, may_be_incomplete: bool = False) -> set[str]:
         """Return those of `segment_ids` that are pruned, or that this reader's agent has rejected.
 
-        With `may_be_incomplete`, a site that restarted offline returns those that its disk records, instead of waiting.
+        With `may_be_incomplete`, a site that has yet to start (Q3) returns those on its disk, instead of waiting.
         """
         segment_ids = normalize_segment_ids(segment_ids)
         # A buffer may also hold rows under a key of the learner's own, which no prune can name.

@@ -29,7 +29,7 @@ class SessionChannel:
         self._lock = threading.RLock()
         self._auto_commit = auto_commit
         self._process_id = os.getpid()
-        self._fence_message: str | None = None  # R17: a site that loses its disk may forget the fence.
+        self._fence_message: str | None = None  # Q5: a site that loses its disk may forget the fence.
 
     def check_usable(self) -> None:
         if self.is_closed:

@@ -1,6 +1,6 @@
 """A hub's `traffic.db`: the transferred bytes by time, hub, site and task. Every method blocks.
 
-It is not part of the catalog, because no promise depends on it, and a catalog commit has effects on other nodes (R11).
+It is not part of the catalog, because no promise depends on it.
 """
 
 import contextlib

@@ -6,7 +6,7 @@ accept another. All hubs then keep the same one of the two tokens.
 
 A revocation, or a reissue without `--keep-cursors`, voids the site's report. Hubs keep only what stops an old backup
 from undoing later changes: the site's discards, the hashes of its replaced agent tokens, its agents' names and
-removals, and the latest state of its disk. A forged removal only makes a restored site deliver that agent's segments
+removals, and the generation of its disk. A forged removal only makes a restored site deliver that agent's segments
 again, rejected ones too. That site also drops the commits that a later void cursor lacks, so a `rewind()` stays in
 effect.
 

@@ -75,7 +75,7 @@ class HubCoverage:
         )
 
     def _covers_enough_hubs(self) -> bool:
-        """R11: a hub may be skipped only if no other can have lost their common records in a rollback."""
+        """R16: a hub may be skipped only if no other can have lost their common records in a rollback."""
         names = self.list_awaited_hubs()
         return not names or (len(names) == 1 and set(self.list_unconfirmed_hubs()) <= set(names))
 

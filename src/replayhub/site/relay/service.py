@@ -74,7 +74,7 @@ class RelayService:
     ) -> AsyncIterator[SegmentSource]:
         if request.range_time is None:
             raise InvalidRequestError("A relay needs the query form=stored, and a Range header of at most 4 MiB.")
-        self.check_ready()  # R11: a catalog that was rolled back may lack a prune or a revocation.
+        self.check_ready()  # Q3: a catalog that was rolled back may lack a prune or a revocation.
         self._check_not_uploading()
 
         async def prepare_range(start: int, stop: int) -> float:
