@@ -88,6 +88,33 @@ def test_limited_pulls_deliver_an_uncached_task():
     assert run_script(run_scenario) == {"liver", "spleen"}
 
 
+@pytest.mark.parametrize(
+    ("limit", "age_seconds", "expected_indexes"),
+    [(512, 0, [0, 1, 2, 3]), (4, 0, [0, 4, 1, 5]), (512, 130, [0, 4, 1, 5])],
+)
+def test_only_a_pull_of_a_whole_recent_backlog_downloads_the_oldest_first(limit, age_seconds, expected_indexes):
+    async def run_scenario(world):
+        def record_request(agent_name, jobs):
+            requested_ids.extend(job.add.id for job in jobs)
+            request_downloads(agent_name, jobs)
+
+        world.sites[0].crash()
+        uploads = [world.create_upload(index, "liver" if index < 4 else "spleen") for index in range(8)]
+        for upload in uploads:
+            await world.publish_segment(upload, world.sites[1])
+            await asyncio.sleep(1)
+        await asyncio.sleep(age_seconds)
+        await world.start_machines()
+        await asyncio.sleep(3)
+        requested_ids, prefetcher = [], world.sites[0].node.prefetcher
+        request_downloads, prefetcher.request_downloads = prefetcher.request_downloads, record_request
+        set_cache_size(world, 100)
+        await Learner(world, "learner").pull_ids(limit)
+        assert requested_ids[:4] == [uploads[index].id for index in expected_indexes]
+
+    run_script(run_scenario)
+
+
 def test_backlog_is_downloaded_once_on_a_disk_smaller_than_cache_size():
     async def run_scenario(world):
         await save_uncached_segments(world, 40)

@@ -80,6 +80,14 @@ def test_ranges_follow_the_priorities_and_their_changes():
     assert {part.key for part in driver.list_ranges()} == {"MOVE"}
 
 
+def test_late_prefetch_does_not_overtake_an_earlier_prefetch():
+    driver = Driver()
+    driver.submit_events(
+        *(create_transfer(item.name, priority=item) for item in (Priority.PREFETCH, Priority.LATE_PREFETCH))
+    )
+    assert {part.key for part in driver.list_ranges()} == {"PREFETCH"}
+
+
 @pytest.mark.parametrize("failure", [Failure.BUSY, Failure.PERMANENT])
 def test_refused_range_goes_to_the_next_hub_at_once(failure):
     driver = Driver()

@@ -11,7 +11,7 @@ def check_invariants(planner: Planner) -> None:
     for direction, link in planner.links.items():
         queue = planner.queues[direction]
         transfers = [transfer for transfer in planner.transfers.values() if transfer.direction is direction]
-        assert queue == sorted(transfers, key=lambda transfer: (transfer.priority, transfer.sequence))
+        assert queue == sorted(transfers, key=Transfer.get_order)
         attempts = [attempt for transfer in queue for attempt in transfer.attempts.values()]
         assert link.outstanding_bytes == sum(attempt.byte_count for attempt in attempts)
         for route in link.routes.values():

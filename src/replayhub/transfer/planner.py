@@ -48,10 +48,6 @@ MIN_RACE_SECONDS = 0.08  # A race that ends sooner says nothing about the other 
 MIN_DELAY_SECONDS = 0.001  # The round trip that is subtracted from a duration is only an estimate.
 
 
-def _get_order(transfer: Transfer) -> tuple[int, int]:
-    return transfer.priority, transfer.sequence
-
-
 class Planner:
     """Call `handle_events` with new events, and also without any at `wake_time`."""
 
@@ -123,7 +119,7 @@ class Planner:
                 case SetPriority():
                     self._dequeue_transfer(transfer)
                     transfer.priority = event.priority
-                    bisect.insort(self.queues[transfer.direction], transfer, key=_get_order)
+                    bisect.insort(self.queues[transfer.direction], transfer, key=Transfer.get_order)
                 case SetPaused():
                     transfer.is_paused = event.is_paused
                     for attempt in list(transfer.attempts.values()):
@@ -144,7 +140,7 @@ class Planner:
         transfer = self.transfers[event.key] = Transfer(
             event, self._ranges.now, next(self._ranges.ids), routes, self._node_name
         )
-        bisect.insort(self.queues[event.direction], transfer, key=_get_order)
+        bisect.insort(self.queues[event.direction], transfer, key=Transfer.get_order)
         self._ranges.changed[transfer] = None
         if transfer.is_small:
             transfer.retry_suspect(self._ranges.now)
@@ -155,7 +151,7 @@ class Planner:
 
     def _dequeue_transfer(self, transfer: Transfer) -> None:
         queue = self.queues[transfer.direction]
-        del queue[bisect.bisect_left(queue, _get_order(transfer), key=_get_order)]
+        del queue[bisect.bisect_left(queue, transfer.get_order(), key=Transfer.get_order)]
 
     def _remove_transfer(self, transfer: Transfer) -> None:
         for attempt in list(transfer.attempts.values()):

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from blake3 import blake3
 
 from replayhub.transfer.blocks import create_mask, get_first_index
-from replayhub.transfer.events import AddTransfer, Direction, Version
+from replayhub.transfer.events import AddTransfer, Direction, Priority, Version
 from replayhub.transfer.flow_control import (
     BLOCK_BYTES,
     INITIAL_RANGE_BYTES,
@@ -152,6 +152,10 @@ class Transfer:
     @property
     def is_small(self) -> bool:
         return self.leader.version.size <= SMALL_FILE_BYTES
+
+    def get_order(self) -> tuple[int, int]:
+        """A late prefetch has more weight at a hub, but here it must not overtake one that began earlier."""
+        return Priority.PREFETCH if self.priority is Priority.LATE_PREFETCH else self.priority, self.sequence
 
     def record_version(self, route: Route, version: Version) -> Assembly:
         if self.versions.setdefault(route, version) != version:

@@ -25,12 +25,12 @@ from replayhub.transport.upload_pause import UploadPause
 WEIGHTS = {
     Priority.SAVE: 64,
     Priority.RESTORATION: 64,
-    Priority.PULL: 8,
-    Priority.LATE_PREFETCH: 6,
+    Priority.PULL: 16,
+    Priority.LATE_PREFETCH: 4,
     Priority.PREFETCH: 1,
     Priority.MOVE: 0.5,
 }
-RELAY_FILL_WEIGHT = 16
+RELAY_FILL_WEIGHT = 32
 TURN_BYTES = RANGE_BYTES
 MIN_WINDOW_BYTES = RANGE_BYTES
 INITIAL_WINDOW_BYTES = 16 * RANGE_BYTES  # 80 ms at 3.4 Gbit/s.

@@ -159,8 +159,11 @@ class Prefetcher:
         # A pull downloads the others if they are needed after all. Waiting would block the later jobs.
         await gather_all(*(prefetch_job(job) for job in jobs if self._is_worth_prefetching(job.add)))
 
+    def get_age_seconds(self, add: Add) -> float:
+        return self._node.clock.get_time() - add.time
+
     def _get_priority(self, add: Add) -> Priority:
-        is_late = self._node.clock.get_time() - add.time > LATE_PREFETCH_SECONDS
+        is_late = self.get_age_seconds(add) > LATE_PREFETCH_SECONDS
         return min(self._needs.get_prefetch_priority(), Priority.LATE_PREFETCH if is_late else Priority.PREFETCH)
 
     async def _download(self, job: Job, priority: Priority, should_suspend: Callable[[], bool]) -> bool:

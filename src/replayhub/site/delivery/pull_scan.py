@@ -18,7 +18,7 @@ from replayhub.site.delivery.demand import AgentDemand
 from replayhub.site.delivery.fair_queue import RoundRobin
 from replayhub.site.delivery.lost_positions import LostPositions
 from replayhub.site.delivery.prefetch import Prefetcher
-from replayhub.site.delivery.prefetch_queue import Job, get_cached_size
+from replayhub.site.delivery.prefetch_queue import MAX_LAG_SECONDS, Job, get_cached_size
 from replayhub.store.cache import SegmentCache
 from replayhub.store.small_segments import MAX_BATCHED_SEGMENT_BYTES
 from replayhub.transport.messages.agent import PullOrder
@@ -243,8 +243,9 @@ class PullScan:
 
     def _generate_uncached(self, limit: int) -> Iterator[Candidate]:
         """Yield up to `limit` candidates that need a download, and then as many whose download has failed before."""
+        candidates = self._order_downloads(limit)
         for is_retry in False, True:
-            group = (item for item in self._window.values() if item.is_retry == is_retry)
+            group = (item for item in candidates if item.is_retry == is_retry)
             upcoming = itertools.islice(group, limit if self._is_newest_first else None)
             uncached = (item for item in upcoming if not self._cache.is_ready(item.add.id))
             large_count = 0
@@ -252,6 +253,18 @@ class PullScan:
                 yield item
                 if (large_count := large_count + (item.add.size > MAX_BATCHED_SEGMENT_BYTES)) == MAX_LOOKAHEAD_COUNT:
                     break
+
+    def _order_downloads(self, limit: int) -> Collection[Candidate]:
+        """While the site keeps up, a pull of the whole backlog follows the prefetch: all its agents need the oldest.
+
+        Any other pull may end before its backlog does, so it downloads in its balanced order of delivery.
+        """
+        if not self._is_newest_first and self.end_time == math.inf:
+            uncached = (item for key, item in self._window.items() if not self._cache.is_ready(key))
+            by_time = sorted(uncached, key=lambda item: item.add.time)
+            if 0 < len(by_time) <= limit and self._prefetcher.get_age_seconds(by_time[0].add) <= MAX_LAG_SECONDS:
+                return by_time
+        return self._window.values()
 
     def retry_deferred(self) -> None:
         """Start the next pass over the failed segments, unless the present one has some left."""
