@@ -131,3 +131,18 @@ def test_pending_open_from_before_a_snapshot_undoes_no_later_commit(world, later
     agent = world.open_agent()
     world.advance_time(60)
     assert not list(agent.pull())
+
+
+def test_waiting_pull_continues_after_two_recoveries_of_the_site(world):
+    agent = world.open_agent()
+
+    def rebuild_site():
+        world.site.replace_disk()
+        world.site.start()
+
+    world.advance_time(7)
+    for delay_seconds in (1, 4):  # The second one interrupts the first request of the reopened session.
+        world.schedule(delay_seconds, rebuild_site)
+    assert not list(agent.pull(wait_seconds=20))
+    segment_ids = world.add_segments(1)
+    assert get_sorted_ids(agent.pull(wait_seconds=20)) == segment_ids

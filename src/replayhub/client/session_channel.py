@@ -19,6 +19,8 @@ from replayhub.transport.messages.agent import (
 )
 from replayhub.transport.messages.base import MAX_BATCH_ID_COUNT, R
 
+MAX_REOPEN_COUNT = 8  # For one request.
+
 
 class SessionChannel:
     def __init__(self, connection: NodeConnection, session: ClientSession, *, auto_commit: bool) -> None:
@@ -73,11 +75,12 @@ class SessionChannel:
 
     def call(self, create_request: Callable[[], SessionRequest[R]]) -> R:
         with self.hold_session():
-            self.open_session()
-            try:
-                return self._send_after_reports(create_request)
-            except NotFoundError:  # The site was rebuilt.
-                self.session.begin_reopen()
+            for _ in range(MAX_REOPEN_COUNT):
+                self.open_session()
+                try:
+                    return self._send_after_reports(create_request)
+                except NotFoundError:  # Q5: each unproven start ends the session, also during a waiting pull.
+                    self.session.begin_reopen()
             self.open_session()
             return self._send_after_reports(create_request)
 
