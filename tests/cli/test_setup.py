@@ -1,3 +1,4 @@
+import contextlib
 import json
 import shutil
 import signal
@@ -7,8 +8,9 @@ import sys
 
 import pytest
 
+from replayhub import Agent
 from replayhub.deployment.local_network import reserve_ports
-from tests.harness import run_cli
+from tests.harness import publish_saved, pull_segments, run_cli
 
 INVENTORY = """
 hubs = [{name = "north", address = "localhost:7401", capacity = "27 TB"}, {name = "south", address = "localhost:7402"}]
@@ -16,21 +18,40 @@ sites = [{name = "st-marys", address = "localhost:7403", preferred_hub = "south"
 """
 
 
+@contextlib.contextmanager
+def run_up_command(directory, signal_number=signal.SIGTERM):
+    command = [sys.executable, "-m", "replayhub", "up", directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout.readline() == "ready\n"
+            yield
+        finally:
+            process.send_signal(signal_number)
+        assert process.wait() == 0
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_up_runs_all_nodes_until_a_signal(tmp_path, signal_number):
     base_port, reservation = reserve_ports()
     run_cli("init", tmp_path, "--hubs", 2, "--sites", 1, "--base-port", base_port)
-    command = [sys.executable, "-m", "replayhub", "up", tmp_path]
-    with reservation, subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout.readline() == "ready\n"
+    with reservation:
+        with run_up_command(tmp_path, signal_number):
             status = json.loads(run_cli("status", "--json", "--kit", tmp_path / "admin.toml").stdout)
             assert [hub["state"] for hub in status["hubs"]] == ["ready", "ready"]
-        finally:
-            process.send_signal(signal_number)
-        assert process.wait() == 0
         for port in range(base_port, base_port + 3):
             socket.create_server(("127.0.0.1", port)).close()
+
+
+def test_restart_of_up_marks_no_first_delivery_as_redelivered(tmp_path):
+    """With four hubs, the site's start awaits a complete read, however late a hub starts."""
+    base_port, reservation = reserve_ports()
+    run_cli("init", tmp_path, "--hubs", 4, "--sites", 1, "--base-port", base_port)
+    kit_path = tmp_path / "site-1" / "agent.toml"
+    with reservation:
+        with run_up_command(tmp_path), Agent("writer", kit_path) as writer:
+            publish_saved(writer)
+        with run_up_command(tmp_path), Agent("learner", kit_path) as learner:
+            assert [segment.redelivered for segment in pull_segments(learner, 1)] == [False]
 
 
 def test_init_reads_an_inventory_and_never_overwrites(tmp_path):

@@ -123,13 +123,15 @@ class LocalNetwork:
         return self
 
     def __exit__(self, *_details: object) -> None:
-        for node in self.nodes.values():
-            node.request_stop()
-        for node in self.nodes.values():
-            node.stop()
-            if node.role == "site":  # Its hubs stop too, so the seal would only occupy memory.
-                with contextlib.suppress(ConfigurationError, OSError):
-                    get_seal_path(NodeDirectory(node.directory).load_identity().network_id, node.directory).unlink()
+        for role in ("site", "hub"):  # Q7: a stopping site leaves its seal at the hubs.
+            nodes = [node for node in self.nodes.values() if node.role == role]
+            for node in nodes:
+                node.request_stop()
+            for node in nodes:
+                node.stop()
+        for directory in (node.directory for node in self.nodes.values() if node.role == "site"):
+            with contextlib.suppress(ConfigurationError, OSError):  # It would outlast a temporary network.
+                get_seal_path(NodeDirectory(directory).load_identity().network_id, directory).unlink()
 
     def start_nodes(self) -> None:
         """Start every node that is not running, and wait until all are ready."""
