@@ -72,6 +72,27 @@ def test_hub_lists_while_a_minority_is_down(hub_count, down_count, fault):
     run_script(script, hub_count=hub_count, site_count=1)
 
 
+def test_hubs_that_were_rebuilt_in_turn_list_after_a_restart_with_a_minority_down():
+    """Q1: both stay `recovering`, but the loss of each ended with its complete read."""
+
+    async def script(world):
+        expected_ids, running_hubs = sorted(await world.save_segments(3)), world.hubs[:4]
+        await asyncio.sleep(START_SECONDS)
+        for hub in world.hubs[4:]:
+            hub.crash()
+        for hub in running_hubs[:2]:
+            await restart_hub(world, hub, "rebuild")
+        await asyncio.gather(*(restart_hub(world, hub, "restart") for hub in running_hubs))
+        for hub in running_hubs:
+            assert await list_ids(world, hub) == expected_ids
+        await asyncio.gather(*(restart_hub(world, hub, "rebuild") for hub in running_hubs[:2]))
+        await asyncio.gather(*(restart_hub(world, hub, "restart") for hub in running_hubs[:2]))
+        with pytest.raises(UnavailableError, match="recovering"):  # These losses overlap.
+            await list_ids(world, running_hubs[0])
+
+    run_script(script, hub_count=6, site_count=1)
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 def test_hub_saves_serves_and_prunes_while_a_minority_is_down(fault):
     async def script(world):

@@ -184,6 +184,7 @@ class Hub(Node):
             repeat_forever(self.catch_up.relay_inquiries),
             self.readiness.complete_startup(),
             repeat_forever(self.quorum.complete_start),
+            repeat_forever(self.report_copier.end_known_loss),
             repeat_forever(self.voter_changes.update_voters),
             self.scheduler.grant_turns(),
             repeat_forever(WindowController(self.scheduler, self.links.list_reachable).adjust_window),

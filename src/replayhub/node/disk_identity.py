@@ -49,6 +49,7 @@ class _StoredIdentity(msgspec.Struct, frozen=True):
     recovery_count: int = 0
     starts: list[_Start] = []
     superseded_generations: list[int] = []
+    has_confirmed_data: bool = False  # Of a recovering hub: it has completed a read since its loss.
 
 
 class DiskIdentity:
@@ -63,7 +64,9 @@ class DiskIdentity:
         if environment.is_disk_stale:
             self._mark_recovering("its data directory is empty, damaged or a copy")
         elif self.is_recovering:  # This may be a snapshot of a recovery that went on, so its generation is not reused.
+            has_confirmed_data = self._state.has_confirmed_data
             self._mark_recovering("its last recovery did not finish")
+            self._state = replace(self._state, has_confirmed_data=has_confirmed_data)
 
     @property
     def generation(self) -> int:
@@ -72,6 +75,11 @@ class DiskIdentity:
     @property
     def is_recovering(self) -> bool:
         return self._state.is_recovering
+
+    @property
+    def has_known_loss(self) -> bool:
+        """Q1: whether this hub knows that it may lack confirmed data. Its recovery can outlast that."""
+        return self.is_recovering and not self._state.has_confirmed_data
 
     @property
     def recovery_count(self) -> int:
@@ -139,10 +147,16 @@ class DiskIdentity:
         if not self.is_recovering or generation == self.generation:
             self._mark_recovering(f"{witness_name} has seen a later state of its disk")
         self._supersede_generations([generation])
+        self._state = replace(self._state, has_confirmed_data=False)
         await self.save()
 
     async def begin_recovery(self, cause: str) -> None:
         self._mark_recovering(cause)
+        await self.save()
+
+    async def end_known_loss(self) -> None:
+        """Call once this generation has stored all confirmed data. A restart is then like that of any other hub."""
+        self._state = replace(self._state, has_confirmed_data=True)
         await self.save()
 
     async def finish_recovery(self, generation: int) -> None:
@@ -162,6 +176,7 @@ class DiskIdentity:
         self._supersede_generations([self.generation])
         identity = self._create_identity()
         self._state = replace(self._state, generation=identity.generation, key=identity.key, is_recovering=True)
+        self._state = replace(self._state, has_confirmed_data=False)
         self._changed.notify()
 
     def _supersede_generations(self, generations: Iterable[int]) -> None:

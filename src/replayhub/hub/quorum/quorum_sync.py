@@ -55,7 +55,7 @@ class QuorumSync:
     def _get_state(self) -> VoterState:
         if self.has_complete_read:
             return "started"
-        return "recovering" if self._disk.is_recovering else "starting"
+        return "recovering" if self._disk.has_known_loss else "starting"
 
     async def complete_start(self) -> None:
         """Wait until this hub needs a complete read, and attempt one."""

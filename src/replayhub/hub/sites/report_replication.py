@@ -34,12 +34,18 @@ class ReportReplicator:
     def get_voter_state(self) -> VoterState:
         """Q1: a hub that may have lost a confirmed report has it again once it has copied those of a quorum."""
         disk, settings = self._node.disk, self._node.catalog.settings
-        own_state: VoterState = "recovering" if disk.is_recovering else "starting"
+        own_state: VoterState = "recovering" if disk.has_known_loss else "starting"
         if self._complete_generation != disk.generation and self._has_complete_read():
             states = {name: state for name, (key, state) in self._copied_states.items() if key == disk.generation}
             if is_sync_complete(settings, find_installed_set(settings), states | {self._node.name: own_state}, "read"):
                 self._complete_generation = disk.generation
         return "started" if self._complete_generation == disk.generation else own_state
+
+    async def end_known_loss(self) -> None:
+        """Wait until a hub with a known loss has regained the confirmed records, votes and reports, and store that."""
+        disk = self._node.disk
+        await self._node.links.changed.wait_until(lambda: disk.has_known_loss and self.get_voter_state() == "started")
+        await disk.end_known_loss()
 
     async def restore_reports(self) -> None:
         """Call before a recovery ends, after which a peer may lose its disk. A failure does not delay that."""
