@@ -1,5 +1,7 @@
 """Processes that continue although they were fenced."""
 
+import contextlib
+
 import pytest
 
 from replayhub import AgentFencedError
@@ -40,4 +42,30 @@ def test_pending_open_fences_although_the_site_restarts(world, is_replaced_open_
         successor.commit()
     with pytest.raises(AgentFencedError):
         replaced_agent.commit()
+    successor.commit()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="HA6: a rebuild forgets the replaced session IDs")
+def test_process_with_an_unanswered_open_stays_fenced_after_a_rebuild(world):
+    world.site.take_backup()
+    world.roll_back_site()
+    replaced_agent = world.open_agent()
+    world.advance_time(40)
+    successor = world.open_agent()
+    world.rebuild_site()
+    with pytest.raises(AgentFencedError):
+        replaced_agent.commit()
+    successor.commit()
+
+
+@pytest.mark.xfail(strict=True, raises=AgentFencedError, reason="SI5: a load takes a ticket above the successor's")
+def test_load_of_a_replaced_process_does_not_fence_its_successor(world):
+    replaced_agent = world.open_agent()
+    state = replaced_agent.state_dict()
+    world.advance_time(7)
+    world.partition_machines([world.site])
+    successor = world.open_agent()
+    world.reconnect_wiped_site()
+    with contextlib.suppress(AgentFencedError):
+        replaced_agent.load_state_dict(state)
     successor.commit()

@@ -66,3 +66,15 @@ def test_suspended_site_delivers_its_cached_segments_after_a_restart(world):
     restart_site(world)
     world.advance_time(30)
     assert [segment.id for segment in world.open_agent().pull()] == segment_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="HI3: a close before the site's start commits nothing")
+def test_automatic_commit_covers_a_publication_before_the_start(world):
+    world.partition_machines([world.site])
+    restart_site(world)
+    with world.open_agent(auto_commit=True) as agent:
+        receipt = agent.publish(create_arrays(), "liver")
+    world.network.dropped_pairs.clear()
+    receipt.wait()
+    world.advance_time(7)
+    assert not list(world.open_agent().pull())
