@@ -71,3 +71,8 @@ not change with the catalog: it may lack adds, and a start subtracts the gaps. W
 6.8 s, because it began before the blocks were loaded; now it loads them, in 0.4 s.
 
 An SQL index on task and site was not tried: it would add a random write to each merged record, which is already the cost of a join.
+
+## A longer run
+
+At half the feed's speed (`replayhub experiment pace --speed 0.5 --rounds 50 --bottleneck learner --policy newest`), no round of three seeds took over 2.04 s, and
+no segment of the feed was older than 3.5 s when it was learned. After each pull, the learner had a segment under 2.8 s old of each of the feed's tasks and sites.

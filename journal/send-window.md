@@ -75,3 +75,8 @@ whole file only for the last one, so that the holder of a damaged file is still 
 
 - No figure here has real round trips, and all were taken with the window halved during uploads. [The full-size runs](full-size-transfers.md) removed that.
 - A link far slower than the initial window of 32 MiB admits all of its first requests, until a probe returns.
+
+## The resulting rule
+
+The window grows while pings to three peers meet no queue. Otherwise it shrinks to what the link delivers in a round trip plus 20 ms (50 ms
+while the link is not full, 120 ms at a relay). One client fills at most a third of it, and second copies half.
