@@ -2,12 +2,16 @@
 
 import gc
 import signal
+import time
 
 
 def run_with_interrupt(function, delay_seconds):
     """Call `function`, and interrupt it after `delay_seconds`. Return whether it was interrupted."""
+    has_handler_run = False
 
     def raise_interrupt(_signal_number, frame):
+        nonlocal has_handler_run
+        has_handler_run = True
         while frame and frame.f_code is not function.__code__:
             frame = frame.f_back
         if frame:
@@ -21,6 +25,9 @@ def run_with_interrupt(function, delay_seconds):
     except KeyboardInterrupt:
         return True
     finally:
+        # Another thread may receive the signal late. Cancelling the timer would then leave it to `previous_handler`.
+        while not has_handler_run:
+            time.sleep(1e-5)
         signal.setitimer(signal.ITIMER_REAL, *previous_timer)
         signal.signal(signal.SIGALRM, previous_handler)
         gc.enable()
