@@ -141,7 +141,7 @@ def discard_entries(
     entries = [] if segment_ids else list(_iterate_outbox(connection, includes_discarded=True))
     queued_names = (UsedNames([entry.task], entry.agents) for entry in entries)
     used_names = itertools.chain(queued_names, iterate_site_names(connection))
-    # A recovering site lists its segments only once it also uploads, so it must get the selection before the check.
+    # A recovering site lists its segments only once it also uploads, so the selection must precede `check_names`.
     defers_check = bool(tasks or agent_names) and not _can_list_segments(connection)
     if not defers_check:
         check_names(tasks, agent_names, used_names)

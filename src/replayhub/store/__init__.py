@@ -10,6 +10,7 @@ disk by the scrub and before each vouch. An outbox file is not, because the hubs
 buffered and not synced, because readers need their pages at once and verify them.
 
 The kernel can evict a page and read it from the disk again at any time. So an agent locks a cached file's pages in
-memory, or copies them, and then hashes them (`client/resident_memory.py`). The site's own verification of a file lasts
-one hour, and ends if the file's size or change time changes.
+memory, or copies them, and then hashes them (`client/resident_memory.py`). It decodes a compressed file, unless the
+site shares the decoded bytes (`store/decoded_memory.py`). The site's own verification of a file lasts one hour, and
+ends if the file's size or change time changes.
 """
