@@ -62,24 +62,47 @@ exceeded the small cap. With the cache, three runs exceeded it briefly, by up to
 
 ## The three failures
 
-[Performance](../docs/performance.md#failures) has the figures. Each run was stopped after about 5 minutes, so two ended before their last check.
+[Performance](../docs/performance.md#failures) has the figures. Profiles are py-spy's samples of a hub's event loop, without stopping it, so some stacks are cut off.
 
-| Scenario | Checked | Not reached |
+| Scenario | Checked | From the end of the listings until repair had ended |
 |---|---|---|
 | `long-partition-even`, 2 million | Every listed ID and every file. Only 19,904 surplus copies were made in its 40 s. | |
-| `long-partition-isolated`, 2 million | Every listed ID | The end of repair, 2 minutes after the heal, and so the files. The lone hub probably rechecks all its 667,000 rows. |
-| `lagging-hubs`, 1 million | Every listed ID at six hubs and two sites, repeated uploads, and pulls | The files, which passed with 100,000. With 2 million, three minutes of setup left no time for the hubs' return. |
+| `long-partition-isolated`, 2 million, 5 cores | Every listed ID and every file | 59 s |
+| `lagging-hubs`, 2 million, 27 cores | Every listed ID at six hubs and two sites, repeated uploads, pulls and every file | 104 s |
 | `catch-up-lost --segments 50000` | All 45,000 deliveries, by hash | |
 
-Two earlier runs of each split converged in 3.0 to 4.7 s.
+Earlier runs of each split converged in 3.0 to 4.7 s. The 5/1 run takes 8 minutes, and so does `lagging-hubs`.
 
-**Cap prunes are slow beside an unpaced repair.** In `lagging-hubs`, 5,376 prunes ended 56 s after the last save. The likely cause is that each of a
-ballot's many steps waits behind a batch of repair. That was not profiled.
+**After a 5/1 split, repair checks rows and copies almost nothing.** The lone hub saw no partner, so it queues every row that its sweep reaches before the heal. With 400,000
+segments, that was a backlog of 127,000, which fell by about 2,000 a second, while the other hubs were done within 10 s. That rate fits batches of 512 and four round trips of 60 ms.
+Copies after the heal were 0.21% of its replicas, and 0.09% at 2 million, where the backlog was 97,000 after the listings. Its event loop used 0.46 cores there: 37% in the sweep and 18%
+in checks. After a partition that outlasts the sweep, all 667,000 rows would take about 6 minutes. That was not run.
 
-**Saves are slow during a catch-up, and that is open.** The restarted hub used 1.4 cores while sites downloaded only 210 MB/s, so it was not short of bandwidth. Six
-hubs and the probes shared 6 cores, whose load was not recorded. The run itself was not profiled. A substitute on 3 saturated cores got only as far as the start of the
-40 sites, with 20,000 lost segments. There, 36% of the hub's samples were in `ConnectionLimiter._scan_sockets`, with 1,800 descriptors, and 28% in rechecks of lost
-rows. Those are the first suspects.
+**Cap prunes are slow beside an unpaced repair.** In `lagging-hubs`, 10,496 prunes ended 27 s after the last save, and 5,376 on fewer cores after 56 s. The likely cause is that each of a
+ballot's many steps waits behind a batch of repair. That was not profiled. The returning hubs caught up beside 111,000 surplus replicas, which the others then evicted.
+
+### Saves during a catch-up
+
+At first the restarted hub shared 6 cores with five hubs and the probes, and a save of 40 MB took 10 times as long at p50. With 3 cores of its own, 6 for the other hubs and the probes, and 18
+for sites and agents, it took 645 ms against 121 ms (5.3x). A save of 100 kB took 4.5x, and one through a site 6.1x. No save failed. The catch-up has two phases:
+
+| The restarted hub | Seconds 5 to 30 | Seconds 45 to 70 |
+|---|---|---|
+| Saves of 40 MB | 5.2 to 9.1 s | 0.3 to 1.4 s |
+| Its event loop, in cores | 0.86 | 0.67 |
+| Its cores, the other hubs' and the sites' were busy | 45%, 88%, 100% | 49%, 41%, 100% |
+| Requests a second: downloads, batches, syncs | 160, 115, 38 | 191, 35, 73 |
+| Samples in `SegmentReads.open_source`; `BatchReader._read_singly`; catalog queries | 31%; 15%; 22% | 22%; under 5%; 17% |
+
+`ConnectionLimiter._scan_sockets` and the rechecks of lost rows were below 5% in both. They had 36% and 28% in a substitute on 3 saturated cores, which misled.
+
+**The first phase comes from the lost segments.** A site that has just started gets the hubs' lists of those at a limited rate, and meanwhile requests them in batches, which a hub forwards to each
+peer. The peer read each absent member singly, with several queries and without suspending. It now answers them together. In the next run, it answered 170 batches a second instead of 115,
+with 12% of its samples in that step, and its loop used 0.77 cores. The other hubs stayed at 88%, so the sites' requests rise to fill the time.
+That run had not ended after 300 s, where the earlier one needed under 270 s, and four agents had lost their connection to one site. So it gave no save times.
+
+**The second phase is open.** No function dominates. The one event loop is about 70% busy with ranges, and a save queues at each of its crossings. Streams pause for an upload, and ranges do not. Extending
+that pause would delay the ranges of a peak, so it was not tried without the `peak` benchmark.
 
 **A batch outlasted a short partition.** A holder can count a hub as absent before its acquirer does. The heal then changed no view at the acquirer, which
 finished its batch of up to 64 copies. A batch now also ends when a hub becomes reachable.
