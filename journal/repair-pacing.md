@@ -97,9 +97,9 @@ for sites and agents, it took 645 ms against 121 ms (5.3x). A save of 100 kB too
 `ConnectionLimiter._scan_sockets` and the rechecks of lost rows were below 5% in both. They had 36% and 28% in a substitute on 3 saturated cores, which misled.
 
 **The first phase comes from the lost segments.** A site that has just started gets the hubs' lists of those at a limited rate, and meanwhile requests them in batches, which a hub forwards to each
-peer. The peer read each absent member singly, with several queries and without suspending. It now answers them together. In the next run, it answered 170 batches a second instead of 115,
+peer. The peer reads each absent member singly, with several queries and without suspending. A version that answered them together served 170 batches a second instead of 115,
 with 12% of its samples in that step, and its loop used 0.77 cores. The other hubs stayed at 88%, so the sites' requests rise to fill the time.
-That run had not ended after 300 s, where the earlier one needed under 270 s, and four agents had lost their connection to one site. So it gave no save times.
+That run had not ended after 300 s, where the earlier one needed under 270 s, and four agents had lost their connection to one site. The cause is unknown. It gave no save times, so the change was reverted.
 
 **The second phase is open.** No function dominates. The one event loop is about 70% busy with ranges, and a save queues at each of its crossings. Streams pause for an upload, and ranges do not. Extending
 that pause would delay the ranges of a peak, so it was not tried without the `peak` benchmark.

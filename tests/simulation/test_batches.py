@@ -2,7 +2,7 @@
 
 import asyncio
 from dataclasses import replace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -139,28 +139,6 @@ def test_peer_gets_only_local_files_and_an_operator_none():
             await world.create_channel(hub).call(ReadSegmentBatch(segment_ids))
 
     run_script(script, site_count=1)
-
-
-def test_absent_members_of_a_peer_need_no_single_reads(monkeypatch):
-    async def script(world):
-        pruned_id, *segment_ids = await save_without_prefetch(world, 30)
-        hub, peer, *_ = world.hubs
-        await world.prune_segments(hub, [pruned_id])
-        await world.wait_until_settled()
-        deleted_id, *held_ids = hub.node.reads.find_held_ids(segment_ids)
-        absent_ids = {UNKNOWN_ID, *segment_ids} - {deleted_id, *held_ids}
-        del hub.disk.durable.names[deleted_id]
-        monkeypatch.setattr(hub.node.reads, "open_source", open_source := Mock(wraps=hub.node.reads.open_source))
-
-        response = await read_batch(world, hub, [pruned_id, UNKNOWN_ID, *segment_ids], peer.name)
-
-        assert len(absent_ids) > 1
-        assert response.files.keys() == set(held_ids)
-        assert response.errors[pruned_id].error == "SegmentPrunedError"
-        assert {response.errors[key].error for key in absent_ids} == {"NotFoundError"}
-        assert {call.args[1] for call in open_source.call_args_list} == {pruned_id, deleted_id}
-
-    run_script(script, hub_count=4, site_count=1)
 
 
 def test_member_that_is_pruned_after_its_read_is_not_sent():

@@ -7,7 +7,7 @@ from typing import Protocol
 
 from replayhub.catalog.view import CatalogDamagedError, CatalogView, Lookup
 from replayhub.concurrency import BlockingRunner, gather_all, get_time
-from replayhub.errors import BusyError, LimitExceededError, NotFoundError, ReplayHubError, StorageFullError
+from replayhub.errors import BusyError, LimitExceededError, ReplayHubError, StorageFullError
 from replayhub.hub.transfer.segment_reads import SegmentReads
 from replayhub.node.fetcher import SegmentFetcher
 from replayhub.store.cache import SegmentCache
@@ -85,9 +85,7 @@ class BatchReader:
         batch, read_request = _Batch(request.ids), ReadRequest(as_stored=True, priority=request.priority)
         async with self._reads.admit_read(principal):
             await self._read_local_files(batch)
-            if batch.missing_ids and principal.role == "hub":  # R18: a peer gets only local bytes.
-                self._reject_absent_members(batch)
-            elif batch.missing_ids:
+            if batch.missing_ids and principal.role != "hub":  # R18: a peer gets only local bytes.
                 await self._fill_cache(batch)
             if (byte_count := MAX_RESPONSE_BYTES - batch.free_bytes) > MAX_BATCHED_SEGMENT_BYTES:
                 await self._scheduler.wait_for_message_turn(principal, read_request, byte_count)
@@ -117,19 +115,6 @@ class BatchReader:
             return self._catalog.look_up(segment_ids)
         except CatalogDamagedError:
             return None
-
-    def _reject_absent_members(self, batch: _Batch) -> None:
-        """Answer the members of which this hub has no trace. A site's request for lost segments reaches every hub.
-
-        A single read of such a member runs several queries and never suspends, so a batch would block the event loop.
-        """
-        if (lookup := self._look_up(batch.missing_ids)) is None:
-            return
-        held_ids = self._reads.find_held_ids(batch.missing_ids)  # A single read notices that their files are missing.
-        for segment_id in list(batch.missing_ids):
-            is_known = segment_id in lookup.prunes or segment_id in held_ids or segment_id in self._cache
-            if not is_known and self._durable_files.is_absent(segment_id):
-                batch.add_error(segment_id, NotFoundError(f"This hub does not hold segment {segment_id}."))
 
     async def _fill_cache(self, batch: _Batch) -> None:
         adds, free_bytes, start_time = [], batch.free_bytes, get_time()
