@@ -87,7 +87,7 @@ eight ranges at once, forwards almost nothing until it has received most of the 
 
 ## Random bytes on loopback
 
-[Performance](../docs/performance.md#compression) has the idle run, of 30 small saves and 8 large ones. The busy one below had 80 of each size up to 400 kB, 50 of 4 MB and 14 of 40 MB.
+The [next section](#what-delays-large-random-segments) has the latest idle runs. The busy one below had 80 of each size up to 400 kB, 50 of 4 MB and 14 of 40 MB.
 
 | Busy: 0.2.0, now | 10 kB | 100 kB | 400 kB | 4 MB | 40 MB |
 |---|---|---|---|---|---|
@@ -95,9 +95,47 @@ eight ranges at once, forwards almost nothing until it has received most of the 
 | Queued | 16, 15 | 12, 12 | 30, 30 | 27, 25 | 187, 121 |
 | Readable at another site | 49, 53 | 37, 43 | 88, 89 | 78, 88 | 420, 462 |
 
-**Idle, 40 MB is 46% slower, and readable after 420 instead of 317 ms. 4 MB is still 8 to 14% slower, and so is the time until a segment is readable, at most sizes.** A file of 4 MB is six requests on each hop, which
+**In the first idle run, 40 MB was 46% slower, and readable after 420 instead of 317 ms. 4 MB is still 8 to 14% slower, and so is the time until a segment is readable, at most sizes.** A file of 4 MB is six requests on each hop, which
 all end together, so the hops do not overlap. 0.2.0 streamed one request. A small save's limit is its five syncs in sequence, of about 1 ms each:
 the egress record, the second copy, its name, and the add on two hubs. The rest is five requests and about ten thread switches.
+
+## What delays large random segments
+
+**The target is still missed, and none of these variants is in the product.** The machine was idle. Each cell has three runs' medians,
+of 15 saves, or 7 of 40 MB. The versions took turns within a run. "Trim" sets `M_TRIM_THRESHOLD` to 256 instead of 16 MiB in
+`deployment/malloc.py`. "Long ranges" makes `Transfer.get_range_bytes` return `RANGE_BYTES` for every upload.
+
+| Saved, ms | 10 kB | 400 kB | 4 MB | 40 MB |
+|---|---|---|---|---|
+| 0.2.0 | 28, 31, 31 | 28, 33, 30 | 46, 50, 44 | 137, 144, 133 |
+| `34401d2` | 28, 30, 31 | 29, 32, 29 | 52, 53, 51 | 207, 181, 160 |
+| Trim | | | | 146, 145, 143 |
+| Four requests at a time instead of eight, of the same size | | | | 155, 157, 147 |
+| Trim and long ranges | 26, 30, 27 | 27, 31, 28 | 47, 52, 44 | |
+
+**40 MB: the allocator.** Trim removes most of the gap, and leaves 1 to 7%. The probable cause is that a hub buffers eight ranges and
+copies others for its second hop, which exceeds the threshold of 16 MiB. glibc then returns the memory, and faults it in again. Page faults
+were not counted. The cost is that a node may keep 256 MiB of free memory, which needs another [soak](soak.md). Smaller values were not tried.
+
+| Traced 40 MB, ends at, ms | Unchanged | Trim, one block in each hash call, and retained blocks |
+|---|---|---|
+| The first hub has the last range | About 134 | About 100 |
+| It has hashed and written the file | 161, after 74 of copying and hashing | 138, after 35 |
+| The second hub has done so | 206 | 151 |
+| The agent knows | 218 | 166 |
+
+**4 MB: the number of requests.** Each hop has seven of at most 0.7 MB, which end together. The first hub had them at 26 ms, and the second at 44.
+Long ranges alone gave 52 against 57 ms, and 0.2.0 took 50. But they ignore the window, so slow links would time out, and distant ones would use two
+connections instead of six. They need a test for a near peer. The link's round trip is none: on a busy machine's loopback, it was 7 to 21 ms.
+
+**Wrong guesses,** each from one idle run:
+
+| Variant | Saved, ms |
+|---|---|
+| One block in each hash call. `experiments/single_block_hashing.patch` does so only while calls are fast. | 58 against 57 for 4 MB. With trim and retained blocks, 157 against 156 for 40 MB, and queued after 96 instead of 77. |
+| The first hub retains 24 blocks for its second copy | 228 against 189 for 40 MB |
+| The next range streams through `PartialUploads` | 151 against 157, beside those two and trim: within the noise. `BodyReader` delivers up to a whole range at once anyway. |
+| Two TLS threads, or 16 arenas, beside the same three | 153 and 149, where 0.2.0 took 145 |
 
 ## Saves a second
 
