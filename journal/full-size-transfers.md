@@ -164,3 +164,47 @@ to steal. B replaced these two, and one of the new ones lost 53%. In C, every hu
   probably on a new connection behind the upload's own queue. Repeating it (`experiments/overtaken_ranges.patch`) gained nothing that the runs could show,
   and not racing a hub that progresses failed the test of a congested hub.
 - **That a later refusal would spare the hubs.** It halved the refusals, and doubled the races.
+
+### Result of the second series
+
+Full runs on a fourth set of machines, whose hubs lost 7 to 44% of their busy time to steal. The harness verified every delivery.
+
+| Code | Payload | Relays | Seed | Turnaround | Saves | Bound | A site's MB/s in the two bursts |
+|---|---|---|---|---|---|---|---|
+| a7b0af5: pulls weigh 8 and late prefetches 6 | random | 12 | 601 | 2.73 / 91 | 1.90 / 6.8 | 0.45 / 11.8 | 68, 65 |
+| | random | 0 | 601 | 36.4 / unfinished | 2.25 / 6.6 | 9.5 / 30.6 | 41, 41 |
+| The first series' code (20309d2) | random | 0 | 601 | **16.8** / 73.6 | 2.40 / 6.1 | 9.5 / 30.6 | 44, 44 |
+| **Pulls download the oldest first, and weigh 16 against 4** | random | 0 | 601 | 23.3 / **66.0** | 2.05 / 5.3 | 9.5 / 30.6 | 42, 38 |
+| | random | 12 | 601 | 2.36 / 27.6 | 1.82 / 5.5 | 0.45 / 11.8 | 71, 66 |
+| | `crop_int16` | 0 | 601 | 0.71 / 2.94 | 0.52 / 1.4 | 0.15 / 0.23 | |
+| The same as merged (2406f90) | random | 12 | 602 | 2.57 / 25.2 | 1.72 / 6.4 | 0.45 / 8.6 | 67, 60 |
+| That with a delay target of 0.5 s at sites; not merged | random | 12 | 601 | 2.27 / **21.0** | 1.72 / 5.2 | 0.45 / 11.8 | 73, 66 |
+
+The slowest rounds of the first two rows were at one site, whose machine needed four times the usual CPU time for each byte. It was replaced
+after them. Those rows also showed segments arriving up to 50 s out of order: a pull requested them in its balanced order of delivery, ahead of the prefetch.
+
+**Saves and crops gained, and the tail with random bytes hardly did. Without relays, the median is worse than before,** because sites receive 4 to 14% less.
+The likely cause is that all sites now want the same few segments at once, which their hubs fetch only then. That was not traced.
+
+| Seconds for a segment with 12 relays and seed 601, p50 / p99 (limit) | Before any burst | Burst | Burst with a hub lost |
+|---|---|---|---|
+| Queued at its site | 0.31 / 1.2 | 0.31 / 2.3 | 0.26 / 1.6 |
+| Saved | 1.8 / 2.8 (0.45 / 1.5) | 1.8 / 5.6 (0.45 / 2.1) | 1.9 / 3.7 (0.45 / 1.0) |
+| From then until half of the sites have it | 1.6 / 2.7 (0.34 / 0.79) | 5.5 / 8.1 (0.76 / 2.3) | 3.8 / 6.9 (0.51 / 1.9) |
+| Until 90% have it | 2.2 / 3.3 (0.78 / 2.4) | 18 / 25 (9.1 / 18) | 26 / 32 (13 / 21) |
+| Until the last has it | 2.6 / 4.0 (0.78 / 2.4) | 23 / 28 (9.9 / 20) | 31 / 40 (14 / 22) |
+
+| Until 90% have a segment, % of the time | Sending or receiving | Event loop | Disk | Waiting for a core | For a full hub link | Other waiting | MB/s out, in |
+|---|---|---|---|---|---|---|---|
+| A hub, burst | 82 | 55 | 5 | 2 | | 14 | 349, 95 |
+| A hub, with one lost | 81 | 56 | 4 | 2 | | 14 | 348, 87 |
+| A site, burst | 67 | 17 | 1 | 7 | 16 | 10 | 39, 71 |
+| A site, with a hub lost | 64 | 16 | 1 | 7 | 20 | 8 | 36, 66 |
+
+**What stands in the way**
+
+- **The 500 Mbit/s sites receive 42 to 59 MB/s of 62 during the bursts,** although they have a backlog. Over 100 s, that is the 15 s between p99 and its bound.
+  The longer delay target recovered 6 s in one run. As a default it would lengthen the queue and the timeouts of slow links, so it should apply only to a fast link that is behind.
+- **Hubs send 310 to 360 MB/s of 425.** Without relays the load exceeds their links for most of the run, so each lost percent adds about 2 s to p99.
+- **A save** takes 0.3 s to queue, 0.3 to 1 s for the first hop, and 0.3 to 1 s more for the second copy.
+- **With crops,** the slowest rounds decode and read 140 to 210 segments on three cores.

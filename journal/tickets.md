@@ -81,3 +81,7 @@ All ran on five saturated cores, so times are upper bounds from single runs.
 | `test_disk_state_copies`, and `test_report_without_histories_does_not_replace_one_of_the_same_version` | Deleted with their data. The copies of epochs and reports are tested in `test_report_copies` and `test_site_starts`. |
 
 The simulator's oracle now fails on any recovery of a site that kept its disk and seal, unless the network has had 2 or 3 voters and the read was incomplete.
+
+## The simulator at scale
+
+On 2481791, `python -m tests.simulation --minority-down` passed all 2,016 seeds from 20,000 to 22,015.
