@@ -96,6 +96,9 @@ for sites and agents, it took 645 ms against 121 ms (5.3x). A save of 100 kB too
 
 `ConnectionLimiter._scan_sockets` and the rechecks of lost rows were below 5% in both. They had 36% and 28% in a substitute on 3 saturated cores, which misled.
 
+Without lost segments (`catch-up --segments 50000`, one run), all 45,000 deliveries were verified after 127 s, and no save failed. A save of 40 MB took 606 ms at p50
+against 106 ms, and at most 3.7 s. The hub used 1.5 cores and 183 MB.
+
 **The first phase comes from the lost segments.** A site that has just started gets the hubs' lists of those at a limited rate, and meanwhile requests them in batches, which a hub forwards to each
 peer. The peer reads each absent member singly, with several queries and without suspending. A version that answered them together served 170 batches a second instead of 115,
 with 12% of its samples in that step, and its loop used 0.77 cores. The other hubs stayed at 88%, so the sites' requests rise to fill the time.
