@@ -85,10 +85,11 @@ class Run:
         indexes = (index for index in self.saved_times if self.plan.get_round(index).agent != agent)
         return sorted(indexes, key=self.saved_times.__getitem__)
 
-    def compute_turnarounds(self) -> Iterator[Turnaround]:
-        """Yield the timed rounds, in the order of the plan."""
+    def compute_turnarounds(self, ignored_indexes: Collection[int] = ()) -> Iterator[Turnaround]:
+        """Yield the timed rounds, in the order of the plan. No round requires the segments of `ignored_indexes`."""
         pulled_times = {pull.index: pull.end_time for pull in self.records.pulls if pull.end_time is not None}
-        progress = {agent: self._compute_progress(agent) for agent in {entry.agent for entry in self.timed_rounds}}
+        agents = {entry.agent for entry in self.timed_rounds}
+        progress = {agent: self._compute_progress(agent, ignored_indexes) for agent in agents}
         for entry in self.timed_rounds:
             indexes, handed_times, site_times = progress[entry.agent]
             count = bisect.bisect_right(indexes, entry.end_time - PROPAGATION_SECONDS, key=self.saved_times.__getitem__)
@@ -96,8 +97,10 @@ class Run:
             times = saved_time, handed_times[count], pulled_times.get(entry.index, math.inf), site_times[count]
             yield Turnaround(entry, *(self._apply_timeout(time - entry.end_time) for time in times))
 
-    def _compute_progress(self, agent: str) -> tuple[list[int], list[float], list[float]]:
-        indexes = self.list_expected_indexes(agent)
+    def _compute_progress(
+        self, agent: str, ignored_indexes: Collection[int]
+    ) -> tuple[list[int], list[float], list[float]]:
+        indexes = [index for index in self.list_expected_indexes(agent) if index not in ignored_indexes]
         handed_times = {delivery.index: delivery.time for delivery in self.records.deliveries.get(agent, [])}
         site_times = self.arrival_times[self.plan.agent_sites[agent]]
         return indexes, accumulate_times(handed_times, indexes), accumulate_times(site_times, indexes)

@@ -59,6 +59,7 @@ WORKLOAD_OPTIONS = [
             ("--hub-egress", "hub_egress_megabits", parse_megabits, "Each hub's egress rate, before --scale."),
             ("--segment-size", "segment_sizes", lambda text: (parse_size(text),), "One size, before --scale."),
             ("--segments-per-hour", "segments_per_hour", POSITIVE, "Rate of the whole network, outside bursts."),
+            ("--history", "history_segment_count", click.IntRange(min=0), "Segments that only hubs hold, for repair."),
             ("--warmup", "warmup_seconds", parse_duration, "Load that is verified but not timed."),
             ("--duration", "duration_seconds", parse_duration, "Timed load."),
             ("--timeout", "timeout_seconds", parse_duration, "Limit of a round, and of the final deliveries."),

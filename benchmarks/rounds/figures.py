@@ -8,8 +8,9 @@ from typing import Any
 
 import click
 
-from benchmarks.rounds.analysis import Run, Turnaround, compute_percentile
+from benchmarks.rounds.analysis import REPLICA_COUNT, Run, Turnaround, compute_percentile
 from benchmarks.rounds.bound import FluidBound
+from benchmarks.rounds.groups import TINY_GROUP, find_large_indexes, list_groups
 from benchmarks.rounds.plan import BYTES_PER_MEGABIT, WARMUP_PHASE
 from benchmarks.rounds.time_shares import ACTIVITIES, TimeShares, measure_hub_rates
 
@@ -52,7 +53,7 @@ class Series:
 
     def add_values(self, groups: Sequence[str], figure: str, value: float, *bounds: float) -> None:
         for group in groups:
-            self._values[group][figure].append((value, *bounds))
+            self._values.setdefault(group, defaultdict(list))[figure].append((value, *bounds))
 
     def generate_rows(self) -> Iterator[Row]:
         for group, figures in self._values.items():
@@ -71,10 +72,12 @@ def collect_times(runs: Sequence[AnalyzedRun], windows: Sequence[Window]) -> tup
     all_groups = ["all", *(phases if len(phases) > 1 else ()), *labels, KEEPING_UP_GROUP]
     rounds, segments = Series(all_groups), Series(all_groups)
     for item in runs:
+        large_indexes = find_large_indexes(item.plan)
         for measured in item.turnarounds:
             entry = measured.round
             groups = ["all", *([entry.phase] if len(phases) > 1 else ())]
             groups += [label for label, (start, end) in labels.items() if start <= entry.end_time < end]
+            groups += list_groups(item.plan, entry, large_indexes)
             if item.overloaded_sites and entry.site not in item.overloaded_sites:
                 groups.append(KEEPING_UP_GROUP)
             rows = measured, item.bound.compute_turnaround(entry), item.site_bound.compute_turnaround(entry)
@@ -84,6 +87,9 @@ def collect_times(runs: Sequence[AnalyzedRun], windows: Sequence[Window]) -> tup
             for index in entry.segment_indexes:
                 for figure, *values in generate_segment_times(item, index):
                     segments.add_values([group for group in groups if group != KEEPING_UP_GROUP], figure, *values)
+        for measured in item.run.compute_turnarounds(large_indexes) if large_indexes else ():
+            if large_indexes.isdisjoint(measured.round.segment_indexes):
+                rounds.add_values([TINY_GROUP], "turnaround without the large", measured.total_seconds)
         for pull in item.run.records.pulls:
             rounds.add_values(["all"], "start delay", pull.start_time - item.plan.rounds[pull.index].end_time)
         for seconds in item.run.compute_listing_lags():
@@ -202,6 +208,26 @@ def generate_byte_rows(runs: Sequence[AnalyzedRun]) -> Iterator[Row]:
             yield {"figure": figure, "GB": counts["bytes"] / 1e9, "fraction of raw": counts["bytes"] / counts["raw"]}
 
 
+def generate_repair_rows(run: Run) -> Iterator[Row]:
+    """Time the lost hub's segments from its kill until each is on two other hubs."""
+    records = run.records
+    for outage in run.plan.outages if run.plan.workload.repair_delay_seconds else ():
+        if sizes := records.replica_sizes.get(outage.node):
+            other_hubs = [times for hub, times in records.replica_times.items() if hub != outage.node]
+            copy_times = (sorted(times.get(key, math.inf) for times in other_hubs) for key in sizes)
+            seconds = [max(0.0, times[REPLICA_COUNT - 1] - outage.start_time) for times in copy_times]
+            yield {
+                "seed": run.plan.workload.seed,
+                "lost hub": outage.node,
+                "segments": len(sizes),
+                "GB": sum(sizes.values()) / 1e9,
+                "unrepaired": sum(map(math.isinf, seconds)),
+                "first": min(seconds),
+                "p50": compute_percentile(seconds, 50),
+                "last": max(seconds),
+            }
+
+
 def describe_run(item: AnalyzedRun) -> Row:
     records, seconds = item.run.records, [row.total_seconds for row in item.turnarounds]
     hub_rates = item.measured_hub_rates.values() or [0.0]
@@ -237,6 +263,7 @@ def collect_figures(runs: Sequence[Run], hub_rate: float | str | None = None, wi
         "runs": list(map(describe_run, analyzed_runs)),
         "rounds": round_rows,
         "segments": segment_rows,
+        "repairs": [row for run in runs for row in generate_repair_rows(run)],
         "time_shares": list(generate_share_rows(analyzed_runs)),
         "last_sites": list_last_sites(analyzed_runs),
         "slowest_rounds": [describe_round(*pair) for pair in slowest_rounds],

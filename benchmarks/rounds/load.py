@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.rounds.payloads import compute_digest, create_columns, get_segment_index
-from benchmarks.rounds.plan import PROPAGATION_SECONDS, Plan, Round
+from benchmarks.rounds.plan import HISTORY_TASK, PROPAGATION_SECONDS, Plan, Round
 from benchmarks.rounds.records import Delivery, PullRecord, Records, RunClock, SaveRecord
 from benchmarks.rounds.system import Client
 
@@ -35,6 +35,7 @@ class AgentLoad:
             record = SaveRecord(index, compute_digest(columns), sum(column.nbytes for column in columns.values()))
             self.records.saves.append(record)
             self._payloads[index] = client.encode_payload(columns), record
+        self._save_history(plan_directory)
 
     def run_load(self, clock: RunClock) -> None:
         with ThreadPoolExecutor(SAVE_THREAD_COUNT) as executor:
@@ -48,6 +49,14 @@ class AgentLoad:
         deadline = clock.get_time() + self._plan.workload.timeout_seconds
         self._pull_once(clock, deadline)
         self._pull_missing(clock, math.inf, deadline, FINAL_PULL_RETRY_SECONDS)
+
+    def _save_history(self, plan_directory: Path) -> None:
+        """Save this agent's share of the history, with one segment in memory at a time."""
+        workload, agents = self._plan.workload, list(self._plan.agent_sites)
+        size = round(max(workload.segment_sizes) * workload.scale)
+        for _ in range(agents.index(self._agent), workload.history_segment_count, len(agents)):
+            columns = create_columns(workload.payload, plan_directory, -1, size)
+            self._client.save_payload(self._client.encode_payload(columns), HISTORY_TASK, lambda: None)
 
     def _schedule_saves(self, clock: RunClock, executor: ThreadPoolExecutor) -> None:
         for entry in self._rounds:
@@ -119,7 +128,8 @@ class ListingObserver:
         listed_times, plan = self.records.listed_times[self._site], self._plan
         deadline = plan.load_seconds + plan.workload.timeout_seconds
         clock.sleep_until(0)
-        while len(listed_times) < len(plan.segments) and clock.get_time() < deadline:
+        segment_count = len(plan.segments) + plan.workload.history_segment_count
+        while len(listed_times) < segment_count and clock.get_time() < deadline:
             with self.records.record_errors(f"{self._site}: list"):
                 segment_ids = self._client.list_segment_ids()
                 if removed_ids := listed_times.keys() - segment_ids:

@@ -38,6 +38,14 @@ def read_sizes(paths: dict[str, Path]) -> dict[str, int]:
     return sizes
 
 
+def read_change_times(paths: dict[str, Path], clock: RunClock) -> dict[str, float]:
+    times = {}
+    for segment_id, path in paths.items():
+        with contextlib.suppress(FileNotFoundError):
+            times[segment_id] = path.stat().st_ctime - clock.start_unix_time
+    return times
+
+
 class Monitor:
     def __init__(self, plan: Plan, host: str, nodes: Nodes, interface: str, agent_ids: dict[str, list[int]]) -> None:
         """`agent_ids` has the IDs of each site's agent processes."""
@@ -63,6 +71,7 @@ class Monitor:
         for hub in self._hubs:
             if (paths := self._nodes.list_replica_files(hub)) is not None:
                 self._nodes.records.replica_sizes[hub] = read_sizes(paths)
+                self._nodes.records.replica_times[hub] = read_change_times(paths, clock)
                 self._nodes.records.cache_bytes[hub] = sum(read_sizes(self._nodes.list_cache_files(hub) or {}).values())
 
     def _record_samples(self, clock: RunClock) -> None:
@@ -80,6 +89,4 @@ class Monitor:
         for site in self._sites:
             if (paths := self._nodes.list_cache_files(site)) is not None:
                 arrival_times = self._nodes.records.arrival_times.setdefault(site, {})
-                for segment_id in paths.keys() - arrival_times.keys():
-                    with contextlib.suppress(FileNotFoundError):
-                        arrival_times[segment_id] = paths[segment_id].stat().st_ctime - clock.start_unix_time
+                arrival_times |= read_change_times({key: paths[key] for key in paths.keys() - arrival_times}, clock)

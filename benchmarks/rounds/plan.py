@@ -9,6 +9,7 @@ from benchmarks.rounds.profiles import Workload
 PROPAGATION_SECONDS = 5.0  # A round requires the segments saved at least this long before its end.
 PLAN_FILE_NAME = "plan.json"
 WARMUP_PHASE = "warmup"
+HISTORY_TASK = "history"
 BYTES_PER_MEGABIT = 125_000
 
 
@@ -80,6 +81,11 @@ class Plan(msgspec.Struct, kw_only=True):
     @property
     def load_seconds(self) -> float:
         return self.phases[-1].end_time
+
+    @property
+    def tasks(self) -> list[str]:
+        """The tasks of the load, which exclude `HISTORY_TASK`."""
+        return sorted({segment.task for segment in self.segments})
 
     def get_node(self, name: str | None) -> Node:
         return next(node for node in self.nodes if node.name == name)

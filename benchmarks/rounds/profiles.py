@@ -42,7 +42,14 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     has_bursts: bool = False  # Two bursts at about three times the rate. The busiest hub is killed in the second.
     down_hub_count: int = 0  # Killed when the load starts.
     has_hub_loss: bool = False  # Without bursts, the busiest remaining hub is killed halfway through the timed load.
-    returning_site_fraction: float = 0.0  # These sites are down for most of the load.
+    hub_loss_rate_factor: float = 1.0  # Multiplies the rate in the phase of `has_hub_loss`.
+    returning_site_fraction: float = 0.0  # These sites are down from the start of the load.
+    return_fraction: float = 0.8  # Of the timed load, after which they return.
+    synchronized_fraction: float | None = None  # Of the timed load, after which all agents end a round at once.
+    first_region_share: float | None = None  # Of the segments. The first region is the largest.
+    large_segment_fractions: tuple[float, ...] = ()  # Of the timed load, after which a large segment is published.
+    large_segment_bytes: int = 2000 * MEGABYTE
+    history_segment_count: int = 0  # Saved before the load, in a task that no site prefetches and no agent pulls.
     warmup_seconds: float = 10
     duration_seconds: float = 60
     timeout_seconds: float = 60
@@ -50,10 +57,16 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     observed_site_count: int = 2
     hub_cache_bytes: int | None = None
     site_cache_bytes: int | None = None
+    repair_delay_seconds: float | None = None
+
+    def get_load_time(self, fraction: float) -> float:
+        """Return the time at which `fraction` of the timed load has elapsed."""
+        return self.warmup_seconds + fraction * self.duration_seconds
 
 
 UNEVEN = Workload(region_skew=11 / 3, site_megabits=(500,) * 6 + (1000,) * 27 + (2500,) * 7)
 PEAK_MEGABYTES = (6,) * 2 + (32,) * 4 + (40,) * 9 + (48,) * 4 + (100,)
+SMALL_SIZES = tuple(round(4000 * 100 ** (step / 8)) for step in range(9))
 PROFILES = {
     "steady": Workload(),
     "peak": replace(
@@ -78,7 +91,7 @@ PROFILES = {
     ),
     "small": Workload(
         segments_per_hour=72_000,
-        segment_sizes=tuple(round(4000 * 100 ** (step / 8)) for step in range(9)),
+        segment_sizes=SMALL_SIZES,
         returning_site_fraction=0.1,
         duration_seconds=140,
         timeout_seconds=120,
@@ -94,6 +107,33 @@ PROFILES = {
         down_hub_count=2,
         has_hub_loss=True,
         timeout_seconds=120,
+    ),
+    "uneven": replace(UNEVEN, timeout_seconds=120),
+    "synchronized": replace(UNEVEN, synchronized_fraction=0.1, timeout_seconds=240),
+    "one_region": replace(UNEVEN, first_region_share=0.8, segments_per_hour=4500, timeout_seconds=120),
+    "mixed_sizes": replace(
+        UNEVEN,
+        segments_per_hour=18_000,
+        segment_sizes=SMALL_SIZES,
+        large_segment_fractions=(0.1, 0.2),
+        timeout_seconds=180,
+    ),
+    "returning": replace(
+        UNEVEN,
+        segments_per_hour=3600,
+        returning_site_fraction=0.07,
+        return_fraction=0.25,
+        warmup_seconds=60,
+        timeout_seconds=180,
+    ),
+    "repair": replace(
+        UNEVEN,
+        has_hub_loss=True,
+        hub_loss_rate_factor=3,
+        history_segment_count=150,
+        repair_delay_seconds=5,
+        timeout_seconds=120,
+        observed_site_count=0,
     ),
 }
 

@@ -68,6 +68,7 @@ class Records(msgspec.Struct):
     listed_times: dict[str, dict[str, float]] = {}  # By site, then by segment ID.
     arrival_times: dict[str, dict[str, float]] = {}  # By site, then by segment ID: when it had the complete file.
     replica_sizes: dict[str, dict[str, int]] = {}  # By hub, then by segment ID, at the end of the run.
+    replica_times: dict[str, dict[str, float]] = {}  # The same for when the hub had the complete file.
     cache_bytes: dict[str, int] = {}  # By hub, at the end of the run.
     download_counts: dict[str, tuple[int, int]] = {}  # By site: all downloaded bytes, and those from relays.
     samples: dict[str, list[Sample]] = {}  # By node.

@@ -4,6 +4,7 @@ The release under test is the one that the interpreter imports. So this package 
 """
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -28,9 +29,10 @@ SEGMENT_ID_PATTERN = re.compile("[0-9a-f]{64}")
 
 
 class ReplayHubClient:
-    def __init__(self, name: str, kit_path: Path, timeout_seconds: float) -> None:
+    def __init__(self, name: str, kit_path: Path, timeout_seconds: float, tasks: list[str] | None = None) -> None:
         self._agent = replayhub.Agent(name, kit_path, timeout=timeout_seconds)
         self._timeout_seconds = timeout_seconds
+        self._tasks = tasks
 
     def encode_payload(self, columns: Columns) -> Columns:
         return columns
@@ -42,7 +44,7 @@ class ReplayHubClient:
         return receipt.segment_id
 
     def pull_payloads(self) -> Iterator[Columns]:
-        for segment in (segments := self._agent.pull()):
+        for segment in (segments := self._agent.pull(tasks=self._tasks)):
             yield segment.arrays
         self._agent.commit()
         if segments.pending_count:
@@ -90,6 +92,7 @@ class ReplayHubNodes(Nodes):
 class ReplayHubSystem:
     def __init__(self, plan: Plan) -> None:
         self._plan = plan
+        self._tasks = plan.tasks if plan.workload.history_segment_count else None  # None selects all.
 
     def describe_release(self) -> str:
         """A version number would not distinguish two commits."""
@@ -110,9 +113,15 @@ class ReplayHubSystem:
             for site in plan.sites
         ]
         provision_network(network_directory, Inventory(hubs, sites))
-        for role, cache_bytes in (("hub", plan.workload.hub_cache_bytes), ("site", plan.workload.site_cache_bytes)):
-            for path in network_directory.glob(f"*/{role}.toml") if cache_bytes else ():
-                path.write_text(f'cache_size = "{cache_bytes} B"\n{path.read_text()}')
+        workload = plan.workload
+        for role, key, value in [
+            ("hub", "cache_size", workload.hub_cache_bytes and f"{workload.hub_cache_bytes} B"),
+            ("hub", "repair_delay", workload.repair_delay_seconds and f"{workload.repair_delay_seconds:g}s"),
+            ("site", "cache_size", workload.site_cache_bytes and f"{workload.site_cache_bytes} B"),
+            ("site", "prefetch_tasks", self._tasks),
+        ]:
+            for path in network_directory.glob(f"*/{role}.toml") if value else ():
+                path.write_text(f"{key} = {json.dumps(value)}\n{path.read_text()}")
         for node in (*hubs, *sites):  # A node would treat a copied data directory as a restored disk.
             shutil.rmtree(NodeDirectory(network_directory / node.name).data_path)
 
@@ -128,4 +137,5 @@ class ReplayHubSystem:
             yield ReplayHubNodes(network)
 
     def open_client(self, agent: str, site: str, data_directory: Path) -> ReplayHubClient:
-        return ReplayHubClient(agent, data_directory / site / "agent.toml", self._plan.workload.timeout_seconds)
+        kit_path = data_directory / site / "agent.toml"
+        return ReplayHubClient(agent, kit_path, self._plan.workload.timeout_seconds, self._tasks)

@@ -22,6 +22,7 @@ TABLE_TITLES = {
     "runs": "Runs",
     "rounds": "Seconds from the end of a round",
     "segments": "Seconds from a segment's round until it is saved, and then from its save",
+    "repairs": "Seconds from a hub's loss until its segments are on two other hubs",
     "time_shares": "The mean node's time with work, until 90% of the sites have a segment",
     "last_sites": "The sites that were most often last, and their time after 90% had a segment",
     "slowest_rounds": "The slowest rounds, in seconds",

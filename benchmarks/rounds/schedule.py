@@ -25,6 +25,7 @@ class RoundDraw(NamedTuple):
     end_time: float
     agent: str
     segment_count: int
+    is_large: bool = False
 
 
 def draw_zipf(generator: random.Random, value_count: int) -> int:
@@ -98,12 +99,15 @@ def draw_phases(workload: Workload, generator: random.Random) -> list[Phase]:
         starts |= {"hub_loss": second, "after_loss": second + generator.uniform(0.18, 0.22)}
     elif workload.has_hub_loss:
         starts = {"steady": 0, "hub_loss": 0.4, "after_loss": 0.7}
+    elif workload.returning_site_fraction:
+        starts = {"steady": 0, "return": workload.return_fraction}
     else:
-        starts = {"steady": 0, "return": 0.8} if workload.returning_site_fraction else {"steady": 0}
-    times = [workload.warmup_seconds + fraction * workload.duration_seconds for fraction in (*starts.values(), 1)]
+        starts = {"steady": 0}
+    times = [workload.get_load_time(fraction) for fraction in (*starts.values(), 1)]
     burst_names = {"burst", "hub_loss"} if workload.has_bursts else set()
+    factors = {"hub_loss": workload.hub_loss_rate_factor}
     phases = [
-        Phase(name, start_time, end_time, generator.uniform(2.8, 3.2) if name in burst_names else 1.0)
+        Phase(name, start_time, end_time, generator.uniform(2.8, 3.2) if name in burst_names else factors.get(name, 1))
         for name, (start_time, end_time) in zip(starts, itertools.pairwise(times), strict=True)
     ]
     return [Phase(WARMUP_PHASE, 0, times[0]), *phases] if times[0] else phases
@@ -127,7 +131,7 @@ def draw_outages(
 
 
 def draw_periodic_rounds(
-    workload: Workload, weights: dict[str, int], load_seconds: float, generator: random.Random
+    workload: Workload, weights: dict[str, float], load_seconds: float, generator: random.Random
 ) -> Iterator[RoundDraw]:
     slow_period = 3600 * sum(weights.values()) / workload.segments_per_hour
     for agent, weight in weights.items():
@@ -142,7 +146,7 @@ def draw_periodic_rounds(
 
 
 def draw_random_rounds(
-    workload: Workload, weights: dict[str, int], phases: list[Phase], generator: random.Random
+    workload: Workload, weights: dict[str, float], phases: list[Phase], generator: random.Random
 ) -> Iterator[RoundDraw]:
     """Draw uniform end times in each phase. An agent's rounds keep a minimum gap, unless no agent has one free."""
     min_gap_seconds = MIN_GAP_PERIOD_FRACTION * len(weights) * 3600 / workload.segments_per_hour
@@ -159,6 +163,29 @@ def draw_random_rounds(
             segment_count = min(remaining_count, 1 + (generator.random() < TWO_SEGMENT_PROBABILITY))
             remaining_count -= segment_count
             yield RoundDraw(end_time, agent, segment_count)
+
+
+def concentrate_weights(weights: dict[str, float], agents: set[str], share: float) -> dict[str, float]:
+    """Scale the weights so that those of `agents` add up to `share`, and the others to the remainder of 1."""
+    selected_total = sum(weights[agent] for agent in agents)
+    other_total = sum(weights.values()) - selected_total
+    return {
+        agent: weight * (share / selected_total if agent in agents else (1 - share) / other_total)
+        for agent, weight in weights.items()
+    }
+
+
+def draw_extra_rounds(workload: Workload, agent_sites: dict[str, str], weights: dict[str, float]) -> list[RoundDraw]:
+    """Draw the synchronized rounds, and the large segments. Those are at the sites that publish most, one at each."""
+    agents = sorted(weights, key=weights.__getitem__, reverse=True)
+    publishers = itertools.cycle({agent_sites[agent]: agent for agent in agents}.values())
+    draws = [
+        RoundDraw(workload.get_load_time(fraction), next(publishers), 1, is_large=True)
+        for fraction in workload.large_segment_fractions
+    ]
+    if workload.synchronized_fraction is not None:
+        draws += [RoundDraw(workload.get_load_time(workload.synchronized_fraction), agent, 1) for agent in agents]
+    return draws
 
 
 def postpone_rounds(draws: list[RoundDraw], agent_sites: dict[str, str], outages: list[Outage]) -> list[RoundDraw]:
@@ -194,20 +221,27 @@ def create_plan(workload: Workload, hub_hosts: Sequence[str], site_hosts: Sequen
     homes = sorted(sites * agents_per_site + generator.sample(sites, extra_count), key=sites.index)
     agent_sites = {f"agent-{index + 1}": site.name for index, site in enumerate(homes)}
     fast_sites = {site.name for site in generator.sample(sites, round(len(sites) * workload.fast_site_fraction))}
-    weights = {agent: FAST_RATE_FACTOR if site in fast_sites else 1 for agent, site in agent_sites.items()}
-    if workload.has_bursts:
+    weights: dict[str, float] = {
+        agent: FAST_RATE_FACTOR if site in fast_sites else 1 for agent, site in agent_sites.items()
+    }
+    if workload.first_region_share:
+        agents = {agent for agent, site in zip(agent_sites, homes, strict=True) if site.region == hubs[0].region}
+        weights = concentrate_weights(weights, agents, workload.first_region_share)
+    if any(phase.rate_factor != 1 for phase in phases):
         draws = list(draw_random_rounds(workload, weights, phases, generator))
     else:
         draws = list(draw_periodic_rounds(workload, weights, phases[-1].end_time, generator))
+    draws = sorted(postpone_rounds(draws + draw_extra_rounds(workload, agent_sites, weights), agent_sites, outages))
 
     rounds: list[Round] = []
     segments: list[Segment] = []
-    for index, (end_time, agent, segment_count) in enumerate(sorted(postpone_rounds(draws, agent_sites, outages))):
+    for index, (end_time, agent, segment_count, is_large) in enumerate(draws):
         phase = next(phase for phase in reversed(phases) if phase.start_time <= end_time)
         segment_indexes = tuple(range(len(segments), len(segments) + segment_count))
         rounds.append(Round(index, end_time, agent, agent_sites[agent], phase.name, segment_indexes))
         for segment_index in segment_indexes:
             task, size = draw_zipf(generator, workload.task_count), generator.choice(workload.segment_sizes)
+            size = workload.large_segment_bytes if is_large else size
             segments.append(Segment(segment_index, index, f"task-{task + 1}", round(size * workload.scale)))
     if all(entry.phase == WARMUP_PHASE for entry in rounds):
         raise click.UsageError("The schedule has no timed round. Increase --duration or --segments-per-hour.")

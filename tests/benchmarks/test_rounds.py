@@ -5,10 +5,12 @@ import shutil
 import subprocess
 import sys
 import time
+import tomllib
 import weakref
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from types import SimpleNamespace
 
 import click
 import numpy as np
@@ -18,6 +20,7 @@ import zstandard
 from benchmarks.rounds.analysis import Run
 from benchmarks.rounds.barrier import Barrier
 from benchmarks.rounds.cli import write_plan
+from benchmarks.rounds.groups import find_large_indexes, list_groups
 from benchmarks.rounds.host import check_disk_space
 from benchmarks.rounds.load import AgentLoad
 from benchmarks.rounds.payloads import compute_digest, create_columns, get_segment_index, write_volume
@@ -98,6 +101,65 @@ def test_returning_sites_have_a_backlog_of_thousands_and_no_round_while_down():
     assert len(plan.outages) == 4
     assert not any(plan.is_down(entry.site, entry.end_time) for entry in plan.rounds)
     assert sum(entry.end_time < plan.outages[0].end_time for entry in plan.rounds) > 2000
+
+
+@pytest.mark.parametrize("profile", ["uneven", "synchronized", "one_region", "mixed_sizes", "returning", "repair"])
+def test_hard_case_has_the_topology_of_the_peak_and_at_most_10_gigabytes(profile):
+    plan, peak = draw_plan(profile, topology_seed=7, relay_count=12), draw_plan("peak", seed=7, relay_count=12)
+    assert plan.nodes == peak.nodes
+    assert sum(segment.size for segment in plan.segments) + plan.workload.history_segment_count * 40e6 <= 10e9
+
+
+def count_group_rounds(plan):
+    return Counter(group for entry in plan.rounds for group in list_groups(plan, entry, find_large_indexes(plan)))
+
+
+def test_uneven_has_the_requested_rate():
+    assert len(draw_plan("uneven", segments_per_hour=18_000).segments) == pytest.approx(350, rel=0.05)
+
+
+def test_synchronized_ends_a_round_of_every_agent_at_once():
+    plan = draw_plan("synchronized")
+    assert {entry.agent for entry in plan.rounds if entry.end_time == 16} == plan.agent_sites.keys()
+    assert count_group_rounds(plan)["synchronized"] == 150
+
+
+def test_one_region_publishes_four_fifths():
+    counts = count_group_rounds(draw_plan("one_region", warmup_seconds=0, duration_seconds=3600))
+    assert counts == pytest.approx({"busy region": 3600, "other regions": 900}, rel=0.02)
+
+
+def test_mixed_sizes_has_large_segments_at_two_sites_that_also_publish_tiny_ones():
+    plan = draw_plan("mixed_sizes")
+    large_segments, counts = [row for row in plan.segments if row.size > 400_000], count_group_rounds(plan)
+    assert [segment.size for segment in large_segments] == [2e9] * counts["large"]
+    assert len({plan.get_round(segment.index).site for segment in large_segments}) == 2
+    assert counts["tiny"] > 300 > counts["tiny, at the sites of the large"] > 20
+
+
+def test_returning_sites_have_a_backlog_of_gigabytes():
+    plan = draw_plan("returning")
+    assert [outage.end_time for outage in plan.outages] == [75] * 3
+    assert sum(row.size for row in plan.segments if plan.get_round(row.index).end_time < 75) > 2.5e9
+    assert count_group_rounds(plan)["returning sites"] >= 9
+
+
+def test_repair_starts_in_the_burst_and_its_history_stays_at_the_hubs(tmp_path):
+    plan = draw_plan("repair", hub_count=3, site_count=2)
+    (outage,), burst = plan.outages, plan.phases[2]
+    assert burst.start_time < outage.start_time < outage.start_time + 5 < burst.end_time
+    assert sum(plan.get_round(segment.index).phase == burst.name for segment in plan.segments) == 45
+    write_plan(plan, tmp_path)
+    assert tomllib.loads((tmp_path / "network/hub-1/hub.toml").read_text())["repair_delay"] == "5s"
+    assert tomllib.loads((tmp_path / "network/site-1/site.toml").read_text())["prefetch_tasks"] == plan.tasks
+
+
+def test_agents_save_the_history_before_the_load(tmp_path):
+    plan, tasks = draw_plan("repair", scale=0.0001, history_segment_count=200), []
+    client = SimpleNamespace(encode_payload=dict, save_payload=lambda _payload, task, _on_queued: tasks.append(task))
+    for agent in plan.agent_sites:
+        AgentLoad(client, plan, agent, tmp_path)
+    assert tasks == ["history"] * 200
 
 
 def test_scaled_plan_keeps_transfer_times_and_hub_utilization():

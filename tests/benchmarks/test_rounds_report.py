@@ -105,6 +105,24 @@ def test_report_pools_runs(file, capsys):
     assert "3.000 s over 4 rounds, bound 1.130 s (provisional" in capsys.readouterr().out.splitlines()[-1]
 
 
+def test_tiny_rounds_are_reported_apart_and_also_without_the_large_segments(file):
+    file.plan.workload = replace(file.plan.workload, large_segment_fractions=(0,), large_segment_bytes=2 * SIZE)
+    file.plan.segments[0] = replace(file.plan.segments[0], size=2 * SIZE)
+    figures = collect_figures([Run([file])])
+    assert get_row(figures, "rounds", "turnaround", "tiny")["max"] == 3
+    assert get_row(figures, "rounds", "turnaround without the large", "tiny")["max"] == 2
+    assert get_row(figures, "segments", "saved", "tiny, at the sites of the large")["count"] == 1
+
+
+def test_repair_is_timed_until_the_second_copy_on_another_hub(file):
+    file.plan.workload = replace(file.plan.workload, repair_delay_seconds=5)
+    file.plan.outages = [Outage("hub-1", 30)]
+    file.records.replica_times = {"hub-1": dict.fromkeys("ABC", 1), "hub-2": dict.fromkeys("ABC", 1)}
+    file.records.replica_times["hub-3"] = {"A": 36, "B": 38}
+    (row,) = collect_figures([Run([file])])["repairs"]
+    assert [row[name] for name in ("segments", "unrepaired", "first", "p50", "last")] == [3, 1, 6, 8, math.inf]
+
+
 def test_window_contains_only_its_rounds(file):
     row = get_row(collect_figures([Run([file])], windows=[(15, 25)]), "rounds", "turnaround", "15 to 25 s")
     assert (row["count"], row["max"]) == (1, 3)
