@@ -9,6 +9,7 @@ ROOT = Path(__file__).parents[2]
 PAGE_NAMES = [
     "README.md",
     "CHANGELOG.md",
+    "journal/README.md",
     "src/replayhub/RULES.md",
     *sorted(f"docs/{path.name}" for path in ROOT.glob("docs/*.md")),
 ]
