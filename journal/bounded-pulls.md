@@ -72,6 +72,22 @@ not change with the catalog: it may lack adds, and a start subtracts the gaps. W
 
 An SQL index on task and site was not tried: it would add a random write to each merged record, which is already the cost of a join.
 
+## All policies
+
+[Learning](../docs/learning.md#slow-learners-and-slow-links) has the method. The nodes' data was in memory. Times are in seconds.
+
+| Policy | Slow learner: median round | Data age: median; max | Error on old tasks | Slow link: median round | Data age: median; max | Error on old tasks |
+|---|---|---|---|---|---|---|
+| `pull()` | 20.3 | 26; 37 | 0.32 | 20.3 | 31; 36 | 0.31 |
+| With `max_seconds` | 2.00 | 19; 39 | 0.22 | 2.02 | 16; 33 | 0.22 |
+| **And `order="newest"`** | 2.00 | 0.9; 1.9 | 0.23 | 2.03 | 2.6; 7.3 | 0.19 |
+| That, with `skip_backlog(keep_newest=1)` | 2.02 | 1.0; 2.7 | 0.17 | 2.07 | 2.6; 8.2 | 0.23 |
+| That, with `start="now"` instead | 2.00 | 1.0; 3.0 | 12.3 | 2.02 | 2.5; 9.6 | 12.7 |
+| **That, with `start=Sample(...)` instead** | 2.00 | 1.0; 3.0 | 0.22 | 2.02 | 2.6; 8.3 | 0.17 |
+
+The 95% intervals of the small errors are up to ±0.35 voxels, so only `start="now"` differs: a few segments suffice for these tasks.
+`pull()` is stopped after 40 s, in its second round. The sample is a quarter of the history.
+
 ## A longer run
 
 At half the feed's speed (`replayhub experiment pace --speed 0.5 --rounds 50 --bottleneck learner --policy newest`), no round of three seeds took over 2.04 s, and

@@ -1,7 +1,7 @@
 # The catalog at two million segments
 
 What the first runs of `benchmarks.scale` showed. Byte counts are exact. The "before" times came from a busy machine,
-so they are left out. [Capacity](../docs/capacity.md) has the present figures.
+so they are left out. [Performance](../docs/performance.md#long-histories) has the present figures.
 
 | Problem | Change | Before | After |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 # Measurements of earlier releases
 
 These figures predate the range transfers, the send window and compression of 0.3.0, so they do not describe the product. They
-are the reference for comparisons. [Method](#method) and [Capacity](../docs/capacity.md#measured-figures) describe the machines.
+are the reference for comparisons. [Method](#method) and [Capacity scenarios](#capacity-scenarios) describe the machines.
 
 ## Cost of the fixes in 0.2.0
 

@@ -62,7 +62,7 @@ exceeded the small cap. With the cache, three runs exceeded it briefly, by up to
 
 ## The three failures
 
-[Performance](../docs/performance.md#failures) has the figures. Profiles are py-spy's samples of a hub's event loop, without stopping it, so some stacks are cut off.
+[The scale figures](scale-figures.md#failures) have the results. Profiles are py-spy's samples of a hub's event loop, without stopping it, so some stacks are cut off.
 
 | Scenario | Checked | From the end of the listings until repair had ended |
 |---|---|---|

@@ -11,6 +11,7 @@ PAGE_NAMES = [
     "CHANGELOG.md",
     "journal/README.md",
     "src/replayhub/RULES.md",
+    "src/replayhub/transfer/README.md",
     *sorted(f"docs/{path.name}" for path in ROOT.glob("docs/*.md")),
 ]
 

@@ -57,7 +57,7 @@ class PeerAuthenticator:
     def verify_sender(self, link: HubLink, request: Sync, *, is_recovering: bool) -> bool:
         """Store the removals that `request` reports, and return whether its sender may supply settings and prunes.
 
-        S11: a removed hub keeps its key, so a signature also needs evidence of membership. Two hubs store a confirmed
+        A removed hub keeps its key, so a signature also needs evidence of membership. Two hubs store a confirmed
         removal. Unless this hub is one, any set of all other members but one includes one of them. If this hub
         `is_recovering`, it may have lost its own copy, and needs them all.
         """
