@@ -8,13 +8,11 @@ from pathlib import Path
 from typing import Any
 from xml.etree import ElementTree
 
-import botocore.config
-import botocore.session
 from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from benchmarks.peers.http_client import HttpClient
-from benchmarks.peers.store import PEER_COUNT, Store, find_program, retry_call
+from benchmarks.peers.store import Store, find_program, retry_call
 
 BUCKET = "segments"
 CONFIG_TEMPLATE = """
@@ -44,6 +42,9 @@ class GarageClient(HttpClient):
 
     @functools.cached_property
     def _signer(self) -> Any:
+        import botocore.config  # Imported here, so that the other peers run without it.
+        import botocore.session
+
         return botocore.session.Session().create_client(
             "s3",
             region_name="garage",
@@ -74,7 +75,7 @@ class Garage(Store):
     def start_nodes(self) -> GarageClient:
         directories = self.create_node_directories()
         for index, directory in directories.items():
-            addresses = {"api_address": self._get_address(index), "rpc_address": self._get_address(index, PEER_COUNT)}
+            addresses = {"api_address": self._get_address(index), "rpc_address": self._get_rpc_address(index)}
             (directory / "garage.toml").write_text(CONFIG_TEMPLATE.format(store=self, directory=directory, **addresses))
             (directory / "node_key").write_bytes(b"".join(self._derive_node_keys(index)))
             (directory / "node_key.pub").write_bytes(self._derive_node_keys(index)[1])
@@ -91,10 +92,14 @@ class Garage(Store):
 
     def create_site_clients(self, site_index: int) -> list[GarageClient]:
         """Return a client of each node, beginning with the site's nearest."""
-        return [self.create_client((site_index + offset) % PEER_COUNT) for offset in range(PEER_COUNT)]
+        nearest_index, node_count = self.nearest_node_indexes[site_index], len(self.hosts)
+        return [self.create_client((nearest_index + offset) % node_count) for offset in range(node_count)]
 
     def _get_address(self, index: int, port_offset: int = 0) -> str:
         return f"{socket.gethostbyname(self.hosts[index])}:{self.base_port + port_offset + index}"
+
+    def _get_rpc_address(self, index: int) -> str:
+        return self._get_address(index, port_offset=len(self.hosts))
 
     def _derive_node_keys(self, index: int) -> tuple[bytes, bytes]:
         """Return a node's private and public key. The public key is its ID."""
@@ -106,10 +111,10 @@ class Garage(Store):
             command = [find_program("garage"), "-c", config_path, *arguments.split()]
             retry_call(lambda: subprocess.run(command, check=True, capture_output=True))
 
-        for index in range(PEER_COUNT):
+        for index in range(len(self.hosts)):
             node_id = self._derive_node_keys(index)[1].hex()
             if index:
-                run_command(f"node connect {node_id}@{self._get_address(index, PEER_COUNT)}")
+                run_command(f"node connect {node_id}@{self._get_rpc_address(index)}")
             run_command(f"layout assign --zone zone-{index} --capacity 1T {node_id}")
         run_command("layout apply --version 1")
         run_command(f"bucket create {BUCKET}")

@@ -12,6 +12,7 @@ from pyreqwest.request import SyncRequestBuilder
 from benchmarks.peers.store import TIMEOUT_SECONDS
 
 CHUNK_BYTES = 512 * 1024
+CONTENT_TYPE = "application/x-segment"  # Without a specific type, SeaweedFS tries gzip on some chunks.
 
 
 @functools.cache
@@ -33,13 +34,13 @@ class HttpClient:
         return self.base_url + key
 
     def send_request(self, method: str, url: str, body: bytes = b"") -> bytes:
-        return bytes(self._build_request(method, url).body_bytes(body).build().send().bytes())
+        return bytes(self.build_request(method, url).body_bytes(body).build().send().bytes())
 
     def prepare_upload(self, object_id: str, data: bytes) -> Callable[[], str]:
         # Streamed, because pyreqwest would copy a whole body before it sends the first byte.
         chunks = (memoryview(data)[offset : offset + CHUNK_BYTES] for offset in range(0, len(data), CHUNK_BYTES))
-        builder = self._build_request("PUT", self.get_url("PUT", object_id)).header("content-length", str(len(data)))
-        request = builder.body_stream(map(bytes, chunks)).build()
+        builder = self.build_request("PUT", self.get_url("PUT", object_id)).header("content-length", str(len(data)))
+        request = builder.header("content-type", CONTENT_TYPE).body_stream(map(bytes, chunks)).build()
 
         def upload_object() -> str:
             request.send().bytes()
@@ -48,11 +49,11 @@ class HttpClient:
         return upload_object
 
     def download_object(self, key: str, write_chunk: Callable[[bytes], object]) -> None:
-        builder = self._build_request("GET", self.get_url("GET", key)).streamed_read_buffer_limit(CHUNK_BYTES)
+        builder = self.build_request("GET", self.get_url("GET", key)).streamed_read_buffer_limit(CHUNK_BYTES)
         with builder.build_streamed() as response:
             while (chunk := response.body_reader.read(CHUNK_BYTES)) is not None:
                 write_chunk(memoryview(chunk))
 
-    def _build_request(self, method: str, url: str) -> SyncRequestBuilder:
+    def build_request(self, method: str, url: str) -> SyncRequestBuilder:
         builder = get_connection_pool(self.ca_certificate).request(method, url)
         return builder.bearer_auth(self.tokens[os.getpid() % len(self.tokens)]) if self.tokens else builder

@@ -52,8 +52,8 @@ def download_verified(
         raise ValueError(f"Object {key} has the hash {hasher.hexdigest()}, expected {expected_id}.")
 
 
-def retry_call(function: Callable[[], T]) -> T:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
+def retry_call(function: Callable[[], T], timeout_seconds: float = TIMEOUT_SECONDS) -> T:
+    deadline = time.monotonic() + timeout_seconds
     while time.monotonic() < deadline:
         with contextlib.suppress(Exception):
             return function()
@@ -78,6 +78,7 @@ class Store:
     stack: contextlib.ExitStack
     hosts: tuple[str, ...] = (LOOPBACK_HOST,) * PEER_COUNT  # By node index.
     site_hosts: tuple[str, ...] = (LOOPBACK_HOST,) * PEER_COUNT
+    nearest_node_indexes: tuple[int, ...] = tuple(range(PEER_COUNT))  # By site index.
     local_host: str = LOOPBACK_HOST
     secret: str = field(default_factory=secrets.token_hex)  # Every host derives the same credentials from it.
     process_ids: list[int] = field(default_factory=list)

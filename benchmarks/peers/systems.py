@@ -1,4 +1,4 @@
-"""Peers as systems of `benchmarks.rounds`, with `--hubs 3`."""
+"""Peers as systems of `benchmarks.rounds`. They run the profiles without outages."""
 
 import contextlib
 import mmap
@@ -13,16 +13,16 @@ from functools import partial
 from pathlib import Path
 from typing import BinaryIO, TypeVar
 
-import click
 from blake3 import blake3
 
 from benchmarks.peers.garage import Garage, GarageClient, ThreeCopyGarage
 from benchmarks.peers.seaweedfs import FilerClient, SeaweedCluster
-from benchmarks.peers.store import PEER_COUNT, download_verified, retry_call, serialize_columns
+from benchmarks.peers.store import download_verified, retry_call, serialize_columns
 from benchmarks.rounds.payloads import Columns
 from benchmarks.rounds.plan import Plan
 from benchmarks.rounds.system import Nodes
 from replayhub.segment.encoding import HASH_THREAD_COUNT, decode_arrays
+from replayhub.store.zstd_contexts import COMPRESSION_THREAD_COUNT, DECOMPRESSORS, create_compressor
 
 T = TypeVar("T")
 ListingClient = GarageClient | FilerClient
@@ -33,10 +33,11 @@ MIRROR_POLL_SECONDS = 0.25
 
 
 class Bucket:
-    """Uses the first of `clients` until a request fails, and then the next."""
+    """Uses the first of `clients` until a request fails, and then the next. Compresses as replayhub does."""
 
-    def __init__(self, clients: list[ListingClient]) -> None:
+    def __init__(self, clients: list[ListingClient], *, is_compressed: bool) -> None:
         self._clients = clients
+        self._is_compressed = is_compressed
         self._index = 0
 
     def call_with_failover(self, request: Callable[[ListingClient], T]) -> T:
@@ -53,6 +54,16 @@ class Bucket:
     def list_keys(self) -> set[str]:
         return set(self.call_with_failover(lambda client: client.list_keys()))
 
+    def upload_segment(self, payload: memoryview, key_suffix: str) -> str:
+        data = create_compressor(COMPRESSION_THREAD_COUNT).compress(payload) if self._is_compressed else payload
+        key = f"{time.time_ns()}.{blake3(data, max_threads=HASH_THREAD_COUNT).hexdigest()}{key_suffix}"
+        return self.call_with_failover(lambda client: client.prepare_upload(key, data)())
+
+    def download_segment(self, client: ListingClient, key: str, write_chunk: Callable[[bytes], object]) -> None:
+        with DECOMPRESSORS.acquire_context() as decompressor:
+            decompress = decompressor.decompressobj().decompress if self._is_compressed else memoryview
+            download_verified(client, key, get_object_id(key), lambda chunk: write_chunk(decompress(chunk)))
+
 
 class DownloadingClient:
     """Lists the bucket at the end of each round, and downloads the unseen objects in parallel, oldest first."""
@@ -67,8 +78,7 @@ class DownloadingClient:
         return memoryview(serialize_columns(columns))
 
     def save_payload(self, payload: memoryview, task: str, on_queued: Callable[[], None]) -> str:
-        key = f"{time.time_ns()}.{blake3(payload, max_threads=HASH_THREAD_COUNT).hexdigest()}{self._own_suffix}"
-        return self._bucket.call_with_failover(lambda client: client.prepare_upload(key, payload)())
+        return self._bucket.upload_segment(payload, self._own_suffix)
 
     def pull_payloads(self) -> Iterator[Columns]:
         keys = sorted(key for key in self.list_segment_ids() - self._seen_keys if not key.endswith(self._own_suffix))
@@ -81,7 +91,7 @@ class DownloadingClient:
 
     def _read_objects(self, keys: list[str]) -> Iterator[memoryview]:
         def download_object(key: str, client: ListingClient) -> memoryview:
-            download_verified(client, key, get_object_id(key), (data := bytearray()).extend)
+            self._bucket.download_segment(client, key, (data := bytearray()).extend)
             return memoryview(data)
 
         with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as pool:
@@ -103,7 +113,7 @@ class MirrorClient(DownloadingClient):
         return key
 
     def list_segment_ids(self) -> set[str]:
-        return {path.name for path in self._site_directory.glob("[0-9]*")}
+        return set(list_mirror_files(self._site_directory))
 
     def _read_objects(self, keys: list[str]) -> Iterator[memoryview]:
         for key in keys:
@@ -113,6 +123,10 @@ class MirrorClient(DownloadingClient):
 
 def get_object_id(key: str) -> str:
     return key.split(".")[1]
+
+
+def list_mirror_files(directory: Path) -> dict[str, Path]:
+    return {path.name: path for path in directory.glob("[0-9]*")}
 
 
 @contextlib.contextmanager
@@ -127,7 +141,7 @@ def run_mirror(bucket: Bucket, directory: Path) -> None:
 
     def mirror_object(key: str, client: ListingClient) -> None:
         with create_mirror_file(directory / key) as file:
-            download_verified(client, key, get_object_id(key), file.write)
+            bucket.download_segment(client, key, file.write)
 
     known_keys: set[str] = set()
     with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as pool:
@@ -137,6 +151,15 @@ def run_mirror(bucket: Bucket, directory: Path) -> None:
                 if not key.endswith(f".{directory.name}"):
                     pool.submit(bucket.call_with_failover, partial(mirror_object, key))
             time.sleep(MIRROR_POLL_SECONDS)
+
+
+class MirrorNodes(Nodes):
+    def __init__(self, data_directory: Path) -> None:
+        super().__init__()
+        self._data_directory = data_directory
+
+    def list_cache_files(self, name: str) -> dict[str, Path]:
+        return list_mirror_files(self._data_directory / name)
 
 
 class PeerSystem:
@@ -150,8 +173,6 @@ class PeerSystem:
         return type(self).__name__
 
     def write_configuration(self, plan_directory: Path) -> None:
-        if len(self._plan.hubs) != PEER_COUNT:
-            raise click.UsageError(f"A peer runs only with --hubs {PEER_COUNT}.")
         (plan_directory / SECRET_FILE_NAME).write_text(secrets.token_hex())
 
     @contextlib.contextmanager
@@ -168,7 +189,7 @@ class PeerSystem:
                     mirror.start()
                     store.stack.callback(mirror.join)
                     store.stack.callback(mirror.kill)
-            yield Nodes()
+            yield MirrorNodes(data_directory) if self.client_type is MirrorClient else Nodes()
 
     def open_client(self, agent: str, site: str, data_directory: Path) -> DownloadingClient:
         return self.client_type(self._open_bucket(site, data_directory), agent, data_directory / site)
@@ -177,12 +198,14 @@ class PeerSystem:
         run_mirror(self._open_bucket(site, data_directory), data_directory / site)
 
     def _create_store(self, host: str, data_directory: Path) -> Garage | SeaweedCluster:
+        hub_names = [hub.name for hub in self._plan.hubs]
         return self.store_type(
             directory=data_directory,
             base_port=self._plan.hubs[0].port,
             stack=contextlib.ExitStack(),
             hosts=tuple(hub.host for hub in self._plan.hubs),
             site_hosts=tuple(site.host for site in self._plan.sites),
+            nearest_node_indexes=tuple(hub_names.index(site.home_hub) for site in self._plan.sites),
             local_host=host,
             secret=(data_directory / SECRET_FILE_NAME).read_text(),
         )
@@ -193,7 +216,7 @@ class PeerSystem:
         clients = self._create_store(self._plan.sites[site_index].host, data_directory).create_site_clients(site_index)
         for client in clients:
             retry_call(client.list_keys)
-        return Bucket(clients)
+        return Bucket(clients, is_compressed=self._plan.workload.payload != "random")
 
 
 class GarageDownloads(PeerSystem):
