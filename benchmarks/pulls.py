@@ -9,6 +9,7 @@ import contextlib
 import ctypes
 import multiprocessing
 import os
+import random
 import statistics
 import tempfile
 import time
@@ -19,8 +20,15 @@ from pathlib import Path
 import click
 import psutil
 
-from benchmarks.rounds.payloads import INDEX_COLUMN, compute_digest, create_columns, get_segment_index, write_volume
-from benchmarks.rounds.profiles import PAYLOAD_NAMES
+from benchmarks.rounds.payloads import (
+    INDEX_COLUMN,
+    Columns,
+    compute_digest,
+    create_columns,
+    get_segment_index,
+    write_volume,
+)
+from benchmarks.rounds.profiles import PAYLOAD_NAMES, PROFILES
 from benchmarks.rounds.replayhub_system import list_segment_files
 from benchmarks.scale.network import require, wait_until
 from replayhub import Agent, Publisher
@@ -29,6 +37,8 @@ from replayhub.deployment.local_network import LocalNetwork, reserve_ports
 from replayhub.deployment.provision import provision_network
 
 PUBLISHER_COUNT = 3
+TASK_RUN_LENGTH = 20  # A pull alternates among tasks, so it mixes old and new segments, as it does with many sites.
+TASKS, SAVED_TASK = [f"task-{index}" for index in range(12)], "saved"
 PR_CAPBSET_DROP, CAP_IPC_LOCK = 24, 14
 
 
@@ -41,25 +51,36 @@ def use_cores(cores: list[int]) -> Iterator[None]:
     os.sched_setaffinity(0, previous_cores)
 
 
-def publish_segments(directory: Path, payload: str, size: int, indexes: range, rate: float) -> dict[int, str]:
-    """Return the digests by index. The segments of one publisher differ only in INDEX_COLUMN."""
-    columns, digests, start_time = create_columns(payload, directory, 0, size), {}, time.monotonic()
+def publish_segments(directory: Path, payload: str, sizes: list[int], indexes: range, rate: float) -> dict[int, str]:
+    """Return the digests by index. A publisher's segments of one size differ only in INDEX_COLUMN."""
+    columns_by_size = {size: create_columns(payload, directory, 0, size) for size in set(sizes)}
+    digests, start_time = {}, time.monotonic()
     with Publisher("publisher", directory / "network/source/agent.toml", timeout=600) as publisher:
         for index in indexes:
             time.sleep(max(0, start_time + index / rate - time.monotonic()))
+            columns = columns_by_size[random.Random(index).choice(sizes)]
             columns[INDEX_COLUMN][:] = index
             digests[index] = compute_digest(columns)
-            publisher.publish(columns, f"task-{index % 12}").wait(600)
+            publisher.publish(columns, TASKS[index // TASK_RUN_LENGTH % len(TASKS)]).wait(600)
     return digests
 
 
-def time_pull(kit_path: Path, name: str, delay_seconds: float) -> tuple[dict[int, str], dict[str, float]]:
-    """Return the digests by index, and the figures of one pull with its commit."""
-    time.sleep(delay_seconds)
-    with Agent(name, kit_path, timeout=600) as agent:
+def time_save(agent: Agent, columns: Columns) -> dict[str, float]:
+    start_time = time.monotonic()
+    receipt = agent.publish(columns, SAVED_TASK)
+    queued_time = time.monotonic()
+    receipt.wait(600)
+    return {"queued, s": queued_time - start_time, "saved, s": time.monotonic() - start_time}
+
+
+def time_pull(kit_path: Path, name: str, saved_columns: Columns | None) -> tuple[dict[int, str], dict[str, float]]:
+    """Return the digests by index, and the figures of one pull with its commit, and of a save at the same time."""
+    time.sleep(0.5)
+    with Agent(name, kit_path, timeout=600) as agent, concurrent.futures.ThreadPoolExecutor() as executor:
+        save = executor.submit(time_save, agent, saved_columns) if saved_columns else None
         digests, digest_seconds, process = {}, 0.0, psutil.Process()
         start_time, start_cpu, start_bytes = time.monotonic(), time.process_time(), process.io_counters().read_bytes
-        for segment in (segments := agent.pull()):
+        for segment in (segments := agent.pull(tasks=TASKS)):
             digest_start = time.monotonic()
             digests[get_segment_index(segment.arrays)] = compute_digest(segment.arrays)
             digest_seconds += time.monotonic() - digest_start
@@ -71,7 +92,7 @@ def time_pull(kit_path: Path, name: str, delay_seconds: float) -> tuple[dict[int
             "  of which the stage site, s": segments.timings.seconds["site"],
             "agent CPU for a segment, ms": 1000 * (time.process_time() - start_cpu) / len(digests),
             "agent disk reads for a segment, MB": (process.io_counters().read_bytes - start_bytes) / 1e6 / len(digests),
-        }
+        } | (save.result() if save else {})
 
 
 def limit_page_cache(cache_path: Path, max_bytes: float) -> None:
@@ -105,23 +126,27 @@ def run_network(directory: Path, site_cores: list[int], memory_cache_size: str |
 @click.option("--payload", type=click.Choice(PAYLOAD_NAMES), default="crop_int16")
 @click.option("--segments", "segment_count", default=250, help="How many arrive before the pulls.")
 @click.option("--size", default=40_000_000, help="Bytes of each segment.")
+@click.option("--peak-sizes", is_flag=True, help="Draw the sizes of the profile `peak`, 6 to 100 MB, instead.")
 @click.option("--rate", default=4.2, help="Segments a second.")
 @click.option("--site-cores", "site_core_count", default=3)
 @click.option("--agents", "agent_count", default=4)
 @click.option("--page-cache", "page_cache_bytes", default=8e9, help="Bytes of the site's files that stay in memory.")
 @click.option("--memory-cache-size", help="For site.toml. An idle host of 12 GiB has about 4 GB.")
 @click.option("--simultaneous", is_flag=True, help="All agents pull at once, and not one after another.")
+@click.option("--save", is_flag=True, help="Each agent saves a segment of --size during its pull, as in a round.")
 @click.option("--unprivileged", is_flag=True, help="As root, subject the agents to RLIMIT_MEMLOCK like other users.")
 def main(
     payload: str,
     segment_count: int,
     size: int,
+    peak_sizes: bool,
     rate: float,
     site_core_count: int,
     agent_count: int,
     page_cache_bytes: float,
     memory_cache_size: str | None,
     simultaneous: bool,
+    save: bool,
     unprivileged: bool,
 ) -> None:
     cores = sorted(os.sched_getaffinity(0))
@@ -144,7 +169,8 @@ def main(
         start_cpu, start_bytes = sum(process.cpu_times()[:2]), process.io_counters().write_bytes
         with concurrent.futures.ProcessPoolExecutor(PUBLISHER_COUNT, context) as executor:
             shares = [range(first, segment_count, PUBLISHER_COUNT) for first in range(PUBLISHER_COUNT)]
-            for future in [executor.submit(publish_segments, directory, payload, size, item, rate) for item in shares]:
+            sizes = list(PROFILES["peak"].segment_sizes) if peak_sizes else [size]
+            for future in [executor.submit(publish_segments, directory, payload, sizes, item, rate) for item in shares]:
                 expected_digests |= future.result()
         wait_until(lambda: len(list_segment_files(cache_path)) == segment_count, "all segments at the site", 0.5)
         figures = defaultdict(list)
@@ -156,7 +182,8 @@ def main(
             limit_page_cache(cache_path, page_cache_bytes)
             with use_cores(site_cores), concurrent.futures.ProcessPoolExecutor(group_size, context) as executor:
                 names = [f"agent-{index}" for index in range(first, first + group_size)]
-                for future in [executor.submit(time_pull, kit_path, name, 0.5) for name in names]:
+                payloads = {name: create_columns(payload, directory, -1, size) if save else None for name in names}
+                for future in [executor.submit(time_pull, kit_path, *item) for item in payloads.items()]:
                     digests, pull_figures = future.result()
                     require(digests == expected_digests, "every segment with its published digest")
                     for label, value in pull_figures.items():
