@@ -38,7 +38,7 @@ def main():
         print_median(f"sample_rows(256), {segment_count} segments", partial(buffer.sample_rows, 256))
     with tempfile.NamedTemporaryFile(buffering=0) as file:
         file.write(os.urandom(FILE_BYTES))
-        for label, load in (("copy", resident_memory._copy_file), ("lock", resident_memory._map_locked)):
+        for label, load in (("copy", resident_memory.copy_file), ("lock", resident_memory._map_locked)):
             print_median(label, partial(load_file, file.name, load, is_hashed=False))
             print_median(f"{label} and hash", partial(load_file, file.name, load, is_hashed=True))
 

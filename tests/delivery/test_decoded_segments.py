@@ -4,13 +4,11 @@ import contextlib
 from pathlib import Path
 
 import msgspec
-import numpy as np
 import pytest
 from xxhash import xxh3_128_hexdigest
 
 from replayhub import Agent
 from replayhub.client import read_ahead, segments
-from replayhub.client.resident_memory import BufferPool
 from replayhub.store import decoded_memory
 from replayhub.store.zstd_contexts import create_compressor
 from replayhub.transport.kit import load_kit
@@ -174,15 +172,3 @@ def test_abandoned_pulls_load_each_segment_once(start_network, monkeypatch):
     pulled = [next(agent.pull()) for _ in contents]
 
     assert compute_sorted_hashes(pulled) == sorted(loaded_ids) == sorted(contents)
-
-
-def test_buffer_is_reused_only_after_its_last_view():
-    pool = BufferPool(2)
-    column = np.frombuffer(pool.allocate_buffer(1000).toreadonly(), np.uint8)[10:]
-    address = column.ctypes.data - 10
-
-    assert np.frombuffer(other := pool.allocate_buffer(1000), np.uint8).ctypes.data != address
-    del column
-    unrelated = np.empty(1031, np.uint8)  # It would get the address if the pool had freed the buffer.
-    assert np.frombuffer(pool.allocate_buffer(900), np.uint8).ctypes.data == address
-    assert len(other) == 1000 and unrelated.ctypes.data != address

@@ -3,10 +3,11 @@
 import _thread
 import contextlib
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from queue import SimpleQueue
 
-from replayhub.client.resident_memory import Allocator, BufferPool
+from replayhub.client.buffer_pool import BufferPool
+from replayhub.client.resident_memory import Allocator
 from replayhub.client.segments import load_cached_file
 from replayhub.transport.messages.agent import Delivery
 
@@ -36,6 +37,18 @@ class _ThreadedLoad:
         return self._result.get()
 
 
+def select_read_ahead(deliveries: Sequence[Delivery], max_file_count: int) -> Iterator[Delivery]:
+    """Yield the `deliveries` to load in threads. One in the site's memory needs no core, so it counts as no file."""
+    free_bytes, file_count = MAX_READ_AHEAD_BYTES, 0
+    for delivery in deliveries:
+        if delivery.segment.size >= MIN_THREADED_BYTES:
+            free_bytes -= delivery.segment.size
+            file_count += not delivery.memory
+            if free_bytes < 0 or file_count > max_file_count:
+                return
+            yield delivery
+
+
 class ReadAhead:
     """An agent has one, so a pull takes over the loads of an abandoned one, and their memory does not accumulate."""
 
@@ -45,17 +58,14 @@ class ReadAhead:
 
     def release_memory(self) -> None:
         self._loads: dict[str, _ThreadedLoad] = {}  # By ID.
-        self._buffers = BufferPool(self._max_count)
+        self._buffers = BufferPool()
 
     def load_segment(self, deliveries: Sequence[Delivery], index: int) -> memoryview | None:
         """Return `load_cached_file(deliveries[index])`, and start the loads of the following ones."""
         delivery, allocate = deliveries[index], self._buffers.allocate_buffer
-        previous_loads, self._loads, free_bytes = self._loads, {}, MAX_READ_AHEAD_BYTES
-        for later in deliveries[index + 1 : index + 1 + self._max_count]:
-            entry = later.segment
-            if MIN_THREADED_BYTES <= entry.size <= free_bytes:
-                free_bytes -= entry.size
-                with contextlib.suppress(RuntimeError):  # The process is at its thread limit.
-                    self._loads[entry.id] = previous_loads.get(entry.id) or _ThreadedLoad(later, allocate)
+        previous_loads, self._loads = self._loads, {}
+        for later in select_read_ahead(deliveries[index + 1 : index + 1 + MAX_THREAD_COUNT], self._max_count):
+            with contextlib.suppress(RuntimeError):  # The process is at its thread limit.
+                self._loads[later.segment.id] = previous_loads.get(later.segment.id) or _ThreadedLoad(later, allocate)
         load = previous_loads.get(delivery.segment.id)
         return (load and load.take_data()) or load_cached_file(delivery, allocate)

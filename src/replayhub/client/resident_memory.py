@@ -9,11 +9,9 @@ import io
 import mmap
 import os
 import weakref
-from collections import deque
 from collections.abc import Callable
 
 import numpy as np
-from numpy.typing import NDArray
 
 from replayhub.store.sealed_files import MADV_POPULATE_READ, libc
 
@@ -21,36 +19,11 @@ Allocator = Callable[[int], memoryview]
 
 MIN_MAPPED_BYTES = 256 * 1024  # Smaller files are read: that is as fast, and the kernel limits the number of mappings.
 MAX_MAPPED_DISK_FRACTION = 0.25  # Of the free space. A mapping keeps its file's blocks after the cache has evicted it.
-MAX_BUFFER_EXCESS = 1.6  # The size of a reused buffer over that of its segment.
 
 _MLOCK_ONFAULT = 1  # A plain `mlock` would copy every page of a private, writable mapping.
 
 _mappings: "weakref.WeakValueDictionary[int, ctypes.Array[ctypes.c_ubyte]]" = weakref.WeakValueDictionary()
 _mapped_sizes: dict[int, int] = {}  # By address.
-
-
-class BufferPool:
-    """Reuses the memory of released segments. The kernel takes 6 ms to clear 40 MB, or 35 without huge pages."""
-
-    def __init__(self, max_idle_count: int) -> None:
-        self._idle_buffers: deque[NDArray[np.uint8]] = deque(maxlen=max_idle_count)
-
-    def allocate_buffer(self, size: int) -> memoryview:
-        """Return `size` uninitialized bytes. They are reused only after the last view of them is gone."""
-        try:
-            buffer = self._idle_buffers.pop()
-        except IndexError:
-            buffer = None
-        if buffer is None or not size <= len(buffer) <= MAX_BUFFER_EXCESS * size:
-            buffer = np.empty(size + size // 32, np.uint8)  # NumPy requests huge pages. Sizes vary a little.
-        owner = (ctypes.c_ubyte * size).from_buffer(buffer.data)
-        weakref.finalize(owner, BufferPool._release_buffer, weakref.ref(self), buffer).atexit = False
-        return memoryview(owner).cast("B")
-
-    @staticmethod
-    def _release_buffer(get_pool: "weakref.ref[BufferPool]", buffer: NDArray[np.uint8]) -> None:
-        if pool := get_pool():  # A segment that outlives its pull keeps no idle buffers alive.
-            pool._idle_buffers.append(buffer)
 
 
 def allocate_buffer(size: int) -> memoryview:
@@ -60,11 +33,11 @@ def allocate_buffer(size: int) -> memoryview:
 def load_resident(file: io.FileIO, size: int, allocate: Allocator = allocate_buffer) -> memoryview:
     """Return the bytes of `file`: its locked page cache if RLIMIT_MEMLOCK and disk space allow, or else a copy."""
     if size < MIN_MAPPED_BYTES:
-        return memoryview(file.readall())
+        return copy_file(file, size)
     disk = os.fstatvfs(file.fileno())
     if sum(_mapped_sizes.values()) + size > MAX_MAPPED_DISK_FRACTION * disk.f_bavail * disk.f_frsize:
-        return _copy_file(file, size, allocate)
-    return _map_locked(file, size) or _copy_file(file, size, allocate)
+        return copy_file(file, size, allocate)
+    return _map_locked(file, size) or copy_file(file, size, allocate)
 
 
 def _map_locked(file: io.FileIO, size: int) -> memoryview | None:
@@ -89,7 +62,10 @@ def _lock_pages(address: int, size: int) -> bool:
     return not (libc.mlock2(address, size, _MLOCK_ONFAULT) or libc.madvise(address, size, MADV_POPULATE_READ))
 
 
-def _copy_file(file: io.FileIO, size: int, allocate: Allocator = allocate_buffer) -> memoryview:
+def copy_file(file: io.FileIO, size: int, allocate: Allocator = allocate_buffer) -> memoryview:
+    """Return the bytes of `file`, whose expected length is `size`, in this process's own memory."""
+    if size < MIN_MAPPED_BYTES:
+        return memoryview(file.readall())
     data, offset = allocate(size), 0
     while read_count := file.readinto(data[offset:]):
         offset += read_count

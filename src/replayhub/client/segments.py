@@ -8,7 +8,7 @@ from typing import Any, Literal
 from xxhash import xxh3_128_hexdigest
 
 from replayhub.client.connection import Deadline
-from replayhub.client.resident_memory import Allocator, allocate_buffer, load_resident
+from replayhub.client.resident_memory import Allocator, allocate_buffer, copy_file, load_resident
 from replayhub.errors import InvalidSegmentError, UnavailableError, UnreachableError
 from replayhub.segment.encoding import decode_arrays
 from replayhub.segment.stored_file import StoredFileVerifier
@@ -92,7 +92,7 @@ def load_cached_file(delivery: Delivery, allocate: Allocator = allocate_buffer) 
         if status.st_ctime_ns == delivery.changed_ns and status.st_size <= entry.size:
             is_raw = status.st_size == entry.size
             # A compressed file is copied, so that no write to it can come between its hash and its decoding.
-            data = load_resident(file, status.st_size, allocate) if is_raw else memoryview(file.readall())
+            data = (load_resident if is_raw else copy_file)(file, status.st_size, allocate)
             if xxh3_128_hexdigest(data) == delivery.xxh3:
                 return data if is_raw else decompress_into(entry.id, data, allocate(entry.size), is_verified=True)
     return None

@@ -1,0 +1,125 @@
+"""The memory and the selection of the segments that a pull loads ahead."""
+
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from replayhub.client import buffer_pool
+from replayhub.client.buffer_pool import BufferPool
+from replayhub.client.read_ahead import select_read_ahead
+from replayhub.store.sealed_files import HUGE_PAGE_BYTES, libc
+from replayhub.transport.messages.agent import Delivery
+from replayhub.transport.messages.status import SegmentEntry
+
+
+def allocate_array(pool, page_count):
+    return np.frombuffer(pool.allocate_buffer(page_count * HUGE_PAGE_BYTES - 7), np.uint8)
+
+
+@pytest.fixture
+def unmapped_pages(monkeypatch):
+    """The address of each page that a pool has unmapped."""
+    addresses, unmap_pages = [], buffer_pool._Arena.unmap_pages
+
+    def record_pages(arena, pages):
+        addresses.extend(map(arena.get_address, pages))
+        unmap_pages(arena, pages)
+
+    def map_arena(page_count, map_arena=buffer_pool._map_arena):
+        arena = map_arena(page_count)
+        return type("RecordingArena", (type(arena),), {"unmap_pages": record_pages})(*arena)
+
+    monkeypatch.setattr(buffer_pool, "_map_arena", map_arena)
+    return addresses
+
+
+def test_buffer_is_reused_only_after_its_last_view():
+    pool = BufferPool()
+    column = np.frombuffer(pool.allocate_buffer(5_000_000).toreadonly(), np.uint8)[10:]
+    address = column.ctypes.data - 10
+    other = allocate_array(pool, 3)
+
+    assert other.ctypes.data == address + 3 * HUGE_PAGE_BYTES
+    del column
+    assert allocate_array(pool, 3).ctypes.data == address
+
+
+def test_released_pages_are_merged_and_split_for_other_sizes():
+    pool = BufferPool()
+    arrays = [allocate_array(pool, 4) for _ in range(3)]
+    address = arrays[0].ctypes.data
+    arrays.clear()
+
+    assert allocate_array(pool, 11).ctypes.data == address
+    arrays = [allocate_array(pool, 3) for _ in range(4)]
+    assert [array.ctypes.data for array in arrays] == [address + 3 * index * HUGE_PAGE_BYTES for index in range(4)]
+
+
+def test_buffer_that_outlives_its_pool_keeps_only_its_own_pages(unmapped_pages):
+    pool = BufferPool()
+    released, kept = allocate_array(pool, 3), allocate_array(pool, 3)
+    pages = [released.ctypes.data + index * HUGE_PAGE_BYTES for index in range(3 * buffer_pool.BUFFERS_PER_ARENA)]
+    kept[:] = 5
+    del released, pool
+
+    assert unmapped_pages == pages[:3] + pages[6:]
+    assert kept.min() == kept.max() == 5
+    del kept
+    assert sorted(unmapped_pages) == pages
+
+
+def test_idle_pages_are_bounded(unmapped_pages):
+    pool = BufferPool()
+    arrays = [allocate_array(pool, 32) for _ in range(20)]
+    arrays.clear()
+
+    assert 20 * 32 - len(unmapped_pages) == buffer_pool.MAX_IDLE_PAGE_COUNT
+
+
+def test_buffer_is_allocated_without_an_arena_or_the_lock(monkeypatch):
+    pool = BufferPool()
+    with pool._lock:
+        assert len(pool.allocate_buffer(5_000_000)) == 5_000_000
+    monkeypatch.setattr(libc, "mmap", lambda *_: -1)
+    assert len(pool.allocate_buffer(5_000_000)) == 5_000_000
+
+
+def test_buffers_of_concurrent_threads_never_overlap():
+    pool = BufferPool()
+
+    def replace_buffers(seed):
+        generator, markers = random.Random(seed), {}
+        for _ in range(300):
+            index = generator.randrange(2)
+            if index in markers:
+                assert (markers.pop(index) == 2 * seed + index).all()
+            markers[index] = allocate_array(pool, generator.randint(3, 6))[:: HUGE_PAGE_BYTES // 2]
+            markers[index][:] = 2 * seed + index
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(replace_buffers, range(4)))
+
+
+@pytest.mark.parametrize(
+    ("segments", "expected_indexes"),
+    [
+        ([(40, False)] * 4, [0, 1]),
+        ([(40, True), (40, False), (40, True), (40, False), (40, True), (40, False)], [0, 1, 2, 3, 4]),
+        ([(100, True)] * 4 + [(10, True)], [0, 1, 2]),
+        ([(1, False), (40, False), (1, False), (40, False)], [1, 3]),
+    ],
+)
+def test_read_ahead_is_limited_by_its_files_and_bytes(segments, expected_indexes):
+    deliveries = [
+        Delivery(
+            SegmentEntry(str(index), "task", megabytes * 10**6, 1, "site", "agent", 0.0),
+            redelivered=False,
+            path="",
+            changed_ns=1,
+            memory=("address", "token", 1, 1) if is_in_memory else None,
+        )
+        for index, (megabytes, is_in_memory) in enumerate(segments)
+    ]
+    assert [int(delivery.segment.id) for delivery in select_read_ahead(deliveries, 2)] == expected_indexes
