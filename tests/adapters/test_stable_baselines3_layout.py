@@ -121,16 +121,25 @@ def test_records_stay_small_while_the_ring_wraps():
     assert len(pickle.dumps(buffer)) - empty_bytes < 45 * 2000
 
 
-def test_buffer_that_the_previous_release_saved_keeps_its_origins():
-    path = Path(__file__).parents[1] / "formats" / "stable-baselines3-0.2.0.pickle"
+@pytest.mark.parametrize(
+    ("release", "values_without_own", "values_without_imported"),
+    [
+        ("9010845", [0, 2, 4, 10, 20, 1, 3, 5, 11, 21], [0, 2, 4, 10, 20, 1, 3, 5, 11, 21]),  # It recorded no origin.
+        ("91a5c58", [0, 2, 4, 10, 20, 1, 3, 5, 11, 21], [0, 2, 4, 20, 1, 3, 5, 21]),  # It recorded no export.
+        ("0.2.0", [0, 4, 10, 20, 1, 5, 11, 21], [0, 4, 20, 1, 5, 21]),
+        ("0.3.0", [0, 4, 10, 20, 1, 5, 11, 21], [0, 4, 20, 1, 5, 21]),
+    ],
+)
+def test_buffer_that_a_release_saved_keeps_its_origins(release, values_without_own, values_without_imported):
+    path = Path(__file__).parents[1] / "formats" / f"stable-baselines3-{release}.pickle"
     attributes, imported_id = pickle.loads(path.read_bytes())
     vars(buffer := create_buffer(12, n_envs=2)).update(attributes)
     with pytest.raises(InvalidRequestError, match="imported"):
         export_transitions(buffer, 2)
     remove_segments(buffer, "own")
-    assert export_values(buffer) == [0, 4, 10, 20, 1, 5, 11, 21]
+    assert export_values(buffer) == values_without_own
     remove_segments(buffer, imported_id)
-    assert export_values(buffer) == [0, 4, 20, 1, 5, 21]
+    assert export_values(buffer) == values_without_imported
 
 
 def test_transformed_rows_follow_the_segment_id_of_their_import():

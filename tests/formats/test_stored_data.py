@@ -14,6 +14,7 @@ from replayhub.deployment import disk_import
 from replayhub.segment.stored_file import decode_preamble
 from replayhub.site.agents.cursors import _Details, shorten_session_id
 from replayhub.store.data_directory import initialize_data_directory
+from replayhub.store.shared_memory import get_seal_path
 from tests.harness import compute_sorted_hashes, create_arrays, pull_segments, wait_until
 
 FIXTURE_NAMES = ["version-1", "marker-2", "version-3", "version-4"]
@@ -26,6 +27,8 @@ def install_fixture(network, content_directory, network_id):
         initialize_data_directory(node.data_path)
         identity_path = node.directory / "node.json"
         identity_path.write_text(json.dumps(json.loads(identity_path.read_text()) | {"network_id": network_id}))
+        if (seal_path := content_directory / "files" / node.name / "seal").exists():
+            shutil.copy(seal_path, get_seal_path(network_id, node.directory))
 
 
 @pytest.mark.parametrize("name", FIXTURE_NAMES)
@@ -43,7 +46,8 @@ def test_stored_data_opens(create_network, tmp_path, name):
     assert compute_sorted_hashes(pull_segments(network.open_agent("newcomer"), len(live_ids))) == live_ids
 
     producer, learner = network.open_agent("producer"), network.open_agent("learner")
-    assert not list(producer.pull())
+    # From checkpoint version 2, a cursor covers only the committed publications.
+    assert [segment.id for segment in producer.pull()] == ([ids["queued"]] if checkpoint["version"] == 2 else [])
     with pytest.raises(SchemaMismatchError):
         producer.publish({"scan": create_arrays()}, "liver")
     assert [(entry.id, entry.reason) for entry in learner.list_pruned()] == [(ids["pruned"], "recalled")]
