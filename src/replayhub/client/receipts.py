@@ -104,7 +104,7 @@ class UnconfirmedSegments:
 class Receipt:
     """Proof that a segment is durable in the site's outbox, from which the site uploads it until it is saved."""
 
-    _receipt_id: str | None = None  # A site or a pickle of an earlier release has none.
+    _receipt_id: str | None = None  # A pickle of an earlier release has none.
     _was_saved = False
     _publish_seconds: Mapping[str, float] = {}
     _final_timings: Timings | None = None

@@ -1,7 +1,6 @@
 """Infers the owner of a database that names none, before the node uses or sends any of its content.
 
-Stream IDs are random, so two catalogs belong to one network exactly if they share a stream. Every request here is one
-that hubs answer before their own upgrade.
+Stream IDs are random, so two catalogs belong to one network exactly if they share a stream.
 """
 
 import asyncio
