@@ -399,7 +399,7 @@ advises was not measured.
 6 hubs, 40 sites, 150 agents and 3,000 rounds an hour. Two 10-minute runs gave 1,028 timed rounds, and each had a p99 of
 3.06 s. All 153,619 deliveries were verified.
 
-![Round turnaround, its hand-over part and a plain transfer, by percentile](../docs/images/round-turnaround.svg)
+![Round turnaround, its hand-over part and a plain transfer, by percentile](images/round-turnaround.svg)
 
 | Seconds | p50 | p99 | Maximum |
 |---|---|---|---|

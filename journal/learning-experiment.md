@@ -45,7 +45,7 @@ tested on all four tasks at its own site; the pooled learner is tested at every 
 The faults condition kills and restarts two hubs in turn, and partitions the fast sites and their hubs from the slow ones
 for 16 s, across the change of tasks. In each run, caps and one operator's prune removed 61 of the 80 segments, and 207 to
 217 of the 240 possible deliveries took place. Hubs that reach their cap during the partition refuse uploads, which then
-wait in the sites' outboxes. The slowest round took 16 s.
+wait in the sites' outboxes. The slowest round took 16 s. P5 is checked only in runs that prune.
 
 ## At 40 sites and 150 agents
 
