@@ -165,9 +165,10 @@ def test_waiting_blocks_are_hashed_together_so_that_a_busy_event_loop_does_not_l
     measure_transfer()
 
 
-def test_retained_blocks_are_the_senders_own_and_outlast_the_transfer(tmp_path):
-    segment_id, data = create_segment(random.Random(0), 20 * BLOCK_BYTES)
-    blocks = [allocate_block() for _ in range(20)]
+@pytest.mark.parametrize("last_block_bytes", [BLOCK_BYTES, BLOCK_BYTES - 5])
+def test_retained_blocks_are_the_senders_own_and_outlast_the_transfer(tmp_path, last_block_bytes):
+    segment_id, data = create_segment(random.Random(0), 19 * BLOCK_BYTES + last_block_bytes)
+    blocks = [allocate_block() for _ in range(19)] + [allocate_block()[:last_block_bytes]]
 
     async def yield_blocks():
         for index, block in enumerate(blocks):

@@ -80,14 +80,15 @@ class BlockWriter:
     async def reserve_range(self, start: int, stop: int, first_part: memoryview) -> memoryview:
         """Return the memory for the next bytes, which lie within one block. Call `commit_range` once it is filled.
 
-        If their `first_part` is a whole block from `allocate_block`, it is returned itself, and so needs no copy.
+        If their `first_part` is from `allocate_block` and fills a block of the file, it is returned itself.
         """
         index, block_offset = divmod(start, BLOCK_BYTES)
         if index not in self._blocks:
             while self._writes and len(self._blocks) >= self._get_allowance():
                 await asyncio.shield(self._writes[oldest_index := next(iter(self._blocks))])
                 del self._blocks[oldest_index], self._writes[oldest_index]
-            if len(first_part) == BLOCK_BYTES and isinstance(first_part.obj, ctypes.c_ubyte * BLOCK_BYTES):
+            is_whole = len(first_part) == min(BLOCK_BYTES, self._size - index * BLOCK_BYTES)
+            if is_whole and isinstance(first_part.obj, ctypes.c_ubyte * BLOCK_BYTES):
                 self._blocks[index] = first_part
                 return first_part
             block = allocate_block() if self._size >= BLOCK_BYTES else memoryview(bytearray(self._size))

@@ -193,6 +193,8 @@ class Application:
             raise InvalidRequestError(f"Invalid query parameter: {error}.") from error
         if upload.save_time is not None:  # A publisher could otherwise evade a recall by time.
             principal.require_role("operator")
+        if upload.upload_id:
+            exchange.expect_range(upload.start, upload.size)
         async with contextlib.AsyncExitStack() as stack:
             batches: AsyncIterator[Sequence[Chunk]] = exchange.read_batches()
             if secret:

@@ -57,10 +57,13 @@ class Exchange:
             raise AuthenticationError("The request has no token. Send the header 'Authorization: Bearer TOKEN'.")
         return token.strip()
 
-    async def read_batches(self) -> AsyncIterator[list[bytes]]:
+    def expect_range(self, start: int, file_size: int) -> None:
+        self._body.expect_range(start, file_size)
+
+    async def read_batches(self) -> AsyncIterator[list[Chunk]]:
         while self._body.unread_bytes:
             chunks = await self._body.read_batch(INACTIVITY_TIMEOUT_SECONDS)
-            self.streamed_bytes += sum(map(len, chunks))
+            self.streamed_bytes = self._body.received_bytes
             yield chunks
 
     @contextlib.asynccontextmanager
