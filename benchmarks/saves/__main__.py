@@ -61,7 +61,7 @@ def main(
     has_regions: bool,
     shows_stages: bool,
 ) -> None:
-    """Print the median milliseconds from `publish` to each state, and of CPU time."""
+    """Print the median milliseconds from `publish` to each state, and of CPU time, and the nodes' page faults."""
     with tempfile.TemporaryDirectory(prefix="saves-") as directory, contextlib.ExitStack() as stack:
         write_volume("crop_int16", Path(directory))
         workers = {
@@ -75,8 +75,8 @@ def main(
                     time.sleep(interval_seconds)
                     samples[path].append(request_save(workers[path], payload, parse_size(size)))
             for path, rows in samples.items():
-                names = list(rows[-1])[: None if shows_stages else 5]
-                medians = (1000 * statistics.median(row.get(name, 0) for row in rows[WARM_UP_COUNT:]) for name in names)
+                names = list(rows[-1])[: None if shows_stages else 7]
+                medians = (statistics.median(row.get(name, 0) for row in rows[WARM_UP_COUNT:]) for name in names)
                 figures = " ".join(f"{name}={median:.1f}" for name, median in zip(names, medians, strict=True))
                 click.echo(f"{payload} {size} {path.name}: {figures}")
 

@@ -21,7 +21,24 @@ def read_cpu_seconds(network: LocalNetwork) -> float:
     return sum(time.clock_gettime(~node.process.pid << 3 | 2) for node in network.nodes.values())
 
 
+def read_loop_seconds(network: LocalNetwork) -> float:
+    """Return the CPU time of the hubs' event loops, which run in their main threads."""
+    paths = (Path(f"/proc/{node.process.pid}/schedstat") for node in network.nodes.values() if node.role == "hub")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+
+
+def count_page_faults(network: LocalNetwork) -> int:
+    """Return the minor page faults of all nodes: field 10 of proc_pid_stat(5)."""
+    paths = (Path(f"/proc/{node.process.pid}/stat") for node in network.nodes.values())
+    return sum(int(path.read_text().rpartition(")")[2].split()[7]) for path in paths)
+
+
+def convert_to_milliseconds(seconds_by_name: dict[str, float]) -> dict[str, float]:
+    return {name: 1000 * seconds for name, seconds in seconds_by_name.items()}
+
+
 def measure_save(network: LocalNetwork, writer: Agent, reader: Agent, columns: dict) -> dict[str, float]:
+    start_fault_count, start_loop_seconds = count_page_faults(network), read_loop_seconds(network)
     start_node_seconds, start_agent_seconds = read_cpu_seconds(network), time.process_time()
     start_time = time.perf_counter()
     receipt = writer.publish(columns, "task")
@@ -35,7 +52,10 @@ def measure_save(network: LocalNetwork, writer: Agent, reader: Agent, columns: d
         raise SystemExit(f"Segment {receipt.segment_id} was delivered with another payload.")
     time.sleep(SETTLE_SECONDS)
     figures["node CPU"] = read_cpu_seconds(network) - start_node_seconds
-    return figures | (dict(receipt.timings.seconds) if hasattr(receipt, "timings") else {})
+    figures["hub loops"] = read_loop_seconds(network) - start_loop_seconds
+    stages = dict(receipt.timings.seconds) if hasattr(receipt, "timings") else {}
+    fault_count = count_page_faults(network) - start_fault_count
+    return convert_to_milliseconds(figures) | {"page faults": fault_count} | convert_to_milliseconds(stages)
 
 
 def main(volume_directory: Path, hub_count: int, *, has_regions: bool) -> None:
