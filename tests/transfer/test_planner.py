@@ -213,6 +213,38 @@ def test_refusals_fail_a_transfer_only_after_a_long_time():
     assert MAX_BUSY_SECONDS < driver.now < 2 * MAX_BUSY_SECONDS
 
 
+def count_upload_requests(driver, key, round_trip_seconds, delay_seconds):
+    """Upload 4 MB, of which each round of ranges takes the round trip and `delay_seconds`."""
+    driver.requests.clear()
+    hubs = (Peer("a", round_trip_seconds),)
+    driver.submit_events(create_transfer(key, Direction.UPLOAD, 4_000_000, hubs=hubs))
+    while key not in driver.results:
+        driver.complete_ranges(delay_seconds=round_trip_seconds + delay_seconds)
+    return sum(part.start < part.stop for request in driver.requests for part in request.ranges)
+
+
+@pytest.mark.parametrize(("round_trip_seconds", "expected_count"), [(0.001, 2), (0.06, 6)])
+def test_upload_uses_full_ranges_only_if_one_connection_is_fast(round_trip_seconds, expected_count):
+    driver = Driver()
+    request_counts = [count_upload_requests(driver, key, round_trip_seconds, 0.005) for key in range(5)]
+    assert request_counts[-1] == expected_count
+
+
+def test_upload_returns_to_short_ranges_after_its_connections_slow_down():
+    driver = Driver()
+    request_counts = [count_upload_requests(driver, key, 0.001, 0.005 if key < 5 else 0.08) for key in range(15)]
+    assert (request_counts[4], request_counts[-1]) == (2, 6)
+
+
+def test_full_ranges_respect_the_rate_limit():
+    driver = Driver()
+    for key in range(5):
+        count_upload_requests(driver, key, 0.001, 0.005)
+    driver.planner.links[Direction.UPLOAD].rate_limit = 1e6
+    driver.submit_events(create_transfer(direction=Direction.UPLOAD, hubs=HUBS[:1]))
+    assert 0 < max(part.stop - part.start for part in driver.list_ranges()) <= 200_000
+
+
 def test_small_upload_is_one_request():
     driver = Driver()
     driver.submit_events(create_transfer(direction=Direction.UPLOAD, size=400_000))

@@ -17,6 +17,7 @@ RANGE_BYTES = 2 * 1024 * 1024  # The usual range. With 1 MiB, a hub needs 12% mo
 LONG_RANGE_BYTES = 2 * RANGE_BYTES  # For downloads on fast links. It saves a sixth of a busy hub's event loop.
 INITIAL_RANGE_BYTES = 256 * 1024  # Also the size of a probe.
 MIN_REQUEST_COUNT = 6  # A window is split into this many ranges, because packet loss limits each connection.
+FAST_RANGE_SECONDS = 0.04  # If one connection carries RANGE_BYTES this fast, more of them cost more than they gain.
 MAX_REQUEST_COUNT = 16  # For each route. Beyond it, small files accumulate into batches.
 MAX_ROUTE_BYTES = MAX_REQUEST_COUNT * RANGE_BYTES
 MAX_LINK_BYTES = 2 * MAX_ROUTE_BYTES  # Bounds the memory for received ranges.
@@ -52,6 +53,7 @@ class Route:
     request_count: int = 0
     request_limit: float = MAX_REQUEST_COUNT
     wait_seconds: float = 0.0  # The longest recent wait at the peer.
+    connection_bytes_per_second: float = 0.0  # The highest recent rate of one uploaded range, with its round trip.
     is_measured: bool = False
     is_saturated: bool = False  # The latest sample found a queue, so the window is more than a lower bound.
     saturation_time: float = -math.inf
@@ -76,6 +78,12 @@ class Route:
     def is_slow(self) -> bool:
         """Below 84 Mbit/s. At a higher rate, a probe is too short to show that another peer is four times faster."""
         return self.bytes_per_second * TARGET_DELAY_SECONDS < RANGE_BYTES
+
+    @property
+    def has_fast_connections(self) -> bool:
+        """Whether an upload should use full ranges. The window follows a slowdown sooner than the highest rate does."""
+        is_open = min(self.window_bytes, self.slow_start_bytes) >= MIN_REQUEST_COUNT * RANGE_BYTES
+        return is_open and self.connection_bytes_per_second * FAST_RANGE_SECONDS >= RANGE_BYTES
 
     @property
     def is_busy(self) -> bool:
@@ -116,6 +124,9 @@ class Route:
         if not self.is_suspect:
             self.probe_time = now + MAX_PROBE_INTERVAL_SECONDS
 
+    def record_connection_rate(self, bytes_per_second: float) -> None:
+        self.connection_bytes_per_second = max(bytes_per_second, 0.8 * self.connection_bytes_per_second)
+
     def record_wait(self, wait_seconds: float) -> None:
         """Add up to one request after a short wait, and remove up to one after a long one."""
         change = max(-1.0, 1 - wait_seconds / TARGET_WAIT_SECONDS)
@@ -132,7 +143,7 @@ class Route:
 
     def mark_suspect(self, now: float) -> None:
         if not self.is_suspect:
-            self.is_suspect, self.is_measured = True, False
+            self.is_suspect, self.is_measured, self.connection_bytes_per_second = True, False, 0.0
             self.probe_time = now + self.backoff_seconds
 
     def record_probe(self, now: float) -> None:

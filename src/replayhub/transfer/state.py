@@ -14,6 +14,7 @@ from replayhub.transfer.flow_control import (
     LONG_RANGE_BYTES,
     MIN_TIMEOUT_SECONDS,
     RANGE_BYTES,
+    TARGET_DELAY_SECONDS,
     TIMEOUT_FACTOR,
     Link,
     Route,
@@ -199,6 +200,8 @@ class Transfer:
             return 0 if request_count else max_bytes
         if request_count >= UPLOAD_REQUEST_COUNT:
             return 0
+        if route.has_fast_connections:  # Files of a few MB do not open the link's window to MIN_REQUEST_COUNT ranges.
+            return min(RANGE_BYTES, link.window_bytes, link.rate_limit * TARGET_DELAY_SECONDS)
         # Alignment splits some ranges, and a file of a few MB should still need only one round trip.
         share_bytes = self.leader.version.size / (UPLOAD_REQUEST_COUNT - 2) + BLOCK_BYTES
         return min(max_bytes, max(INITIAL_RANGE_BYTES, share_bytes))
