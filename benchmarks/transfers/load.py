@@ -20,7 +20,7 @@ from benchmarks.rounds.payloads import create_random_bytes
 from replayhub.segment.encoding import encode_segment
 
 CONTEXT = multiprocessing.get_context("forkserver")
-CONTEXT.set_forkserver_preload([__name__, "benchmarks.peers.garage", "benchmarks.peers.nats_store"])
+CONTEXT.set_forkserver_preload([__name__, "botocore.session", "benchmarks.peers.garage", "benchmarks.peers.nats_store"])
 
 _start_barrier: Any = None
 _stop_event: Any = None

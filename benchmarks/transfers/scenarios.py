@@ -50,10 +50,10 @@ def verify_saves(client: StoreClient, results: list[ClientResult]) -> None:
         pass
 
 
-def measure_throughput(store_type: type[Store], size: int, *, use_all_nodes: bool) -> float:
+def measure_throughput(store_type: type[Store], size: int) -> float:
     """Return the writers' total MB/s on a new store. A virtual disk can slow down after the first gigabytes."""
     with run_store(store_type, SERVER_CORES) as (store, client):
-        clients = [store.create_client(index) or client for index in range(PEER_COUNT)] if use_all_nodes else [client]
+        clients = [store.create_client(index) or client for index in range(PEER_COUNT)]
         with run_clients(WRITER_COUNT, LOAD_CORES, upload_objects, clients, SAVES_PER_WRITER, size, 60) as writers:
             start_time = time.monotonic()
         verify_saves(client, writers)
@@ -85,8 +85,7 @@ def measure_saves(store_type: type[Store], size: int, reader_count: int) -> Figu
         verify_saves(client, [idle, loaded])
     return {
         "save ms": 1000 * statistics.median(idle.durations),
-        "8 writers MB/s": measure_throughput(store_type, size, use_all_nodes=True),
-        "at one node MB/s": measure_throughput(store_type, size, use_all_nodes=False),
+        "8 writers MB/s": measure_throughput(store_type, size),
         "save behind readers ms": 1000 * statistics.median(loaded.durations),
         "readers MB/s": download_rate,
         "reader cores": reader_cores,
