@@ -60,7 +60,7 @@ def test_released_pages_are_merged_and_split_for_other_sizes():
 def test_buffer_that_outlives_its_pool_keeps_only_its_own_pages(unmapped_pages):
     pool = BufferPool()
     released, kept = allocate_array(pool, 3), allocate_array(pool, 3)
-    pages = [released.ctypes.data + index * HUGE_PAGE_BYTES for index in range(3 * buffer_pool.BUFFERS_PER_ARENA)]
+    pages = [released.ctypes.data + index * HUGE_PAGE_BYTES for index in range(buffer_pool.ARENA_PAGE_COUNT)]
     kept[:] = 5
     del released, pool
 
@@ -76,6 +76,14 @@ def test_idle_pages_are_bounded(unmapped_pages):
     arrays.clear()
 
     assert 20 * 32 - len(unmapped_pages) == buffer_pool.MAX_IDLE_PAGE_COUNT
+
+
+def test_unused_pages_do_not_count_as_idle(unmapped_pages):
+    pool = BufferPool()
+    arrays = [allocate_array(pool, 65) for _ in range(3)]  # Each leaves 63 pages of its arena unused.
+    arrays.clear()
+
+    assert not unmapped_pages
 
 
 def test_buffer_is_allocated_without_an_arena_or_the_lock(monkeypatch):

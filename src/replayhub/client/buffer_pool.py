@@ -15,17 +15,16 @@ from replayhub.client.resident_memory import allocate_buffer
 from replayhub.store.sealed_files import HUGE_PAGE_BYTES, libc
 
 MIN_POOLED_BYTES = 2 * HUGE_PAGE_BYTES  # Whole huge pages would waste too much on a smaller buffer. `malloc` reuses it.
-BUFFERS_PER_ARENA = 6
-MAX_ARENA_PAGE_COUNT = 128  # Unless one buffer needs more.
+ARENA_PAGE_COUNT = 128  # Unless one buffer needs more.
 MAX_IDLE_PAGE_COUNT = 192  # From this count on, a released buffer is unmapped.
 LOCK_TIMEOUT_SECONDS = 0.01
 
 _MADV_HUGEPAGE = 14
-_IDLE, _TAKEN = b"i", b"t"
+_UNUSED, _IDLE, _TAKEN = b"u", b"i", b"t"  # An unused page takes no memory yet.
 
 
 class _Arena(NamedTuple):
-    """One anonymous mapping. The pool owns its idle pages. A taken page belongs to one buffer, or has been unmapped.
+    """One anonymous mapping. A taken page belongs to one buffer, or has been unmapped. The pool owns the others.
 
     Only its owner unmaps a page, so none is unmapped twice or while it has a view. An interrupt can only leak pages.
     """
@@ -36,6 +35,9 @@ class _Arena(NamedTuple):
     def get_address(self, page_index: int) -> int:
         return self.address + page_index * HUGE_PAGE_BYTES
 
+    def list_free_ranges(self) -> list[range]:
+        return [range(*match.span()) for match in re.finditer(b"[^%b]+" % _TAKEN, bytes(self.page_states))]
+
     def set_states(self, pages: range, state: bytes) -> None:
         self.page_states[pages.start : pages.stop] = state * len(pages)  # It is atomic, so a finalizer needs no lock.
 
@@ -44,7 +46,7 @@ class _Arena(NamedTuple):
 
 
 def _map_arena(page_count: int) -> _Arena:
-    """Raise MemoryError if the address space is exhausted. A page takes no memory before its first use."""
+    """Raise MemoryError if the address space is exhausted."""
     size, flags = page_count * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
     start = libc.mmap(None, size + HUGE_PAGE_BYTES, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
     if start == -1:
@@ -54,13 +56,13 @@ def _map_arena(page_count: int) -> _Arena:
     libc.munmap(start, padding_bytes)  # It has no effect if that is 0.
     libc.munmap(address + size, HUGE_PAGE_BYTES - padding_bytes)
     libc.madvise(address, size, _MADV_HUGEPAGE)
-    return _Arena(address, bytearray(_IDLE * page_count))
+    return _Arena(address, bytearray(_UNUSED * page_count))
 
 
-def _unmap_idle_pages(arenas: list[_Arena]) -> None:
+def _unmap_free_pages(arenas: list[_Arena]) -> None:
     for arena in arenas:
-        for match in re.finditer(_IDLE + b"+", arena.page_states):
-            arena.unmap_pages(range(*match.span()))
+        for pages in arena.list_free_ranges():
+            arena.unmap_pages(pages)
 
 
 class BufferPool:
@@ -69,7 +71,7 @@ class BufferPool:
     def __init__(self) -> None:
         self._arenas: list[_Arena] = []
         self._lock = threading.Lock()
-        weakref.finalize(self, _unmap_idle_pages, self._arenas).atexit = False
+        weakref.finalize(self, _unmap_free_pages, self._arenas).atexit = False
 
     def allocate_buffer(self, size: int) -> memoryview:
         """Return `size` uninitialized bytes. They are reused only after the last view of them is gone."""
@@ -84,24 +86,25 @@ class BufferPool:
 
     def _create_buffer(self, size: int) -> memoryview:
         page_count = -(-size // HUGE_PAGE_BYTES)
-        arena, index = self._find_idle_pages(page_count)
+        arena, index = self._find_free_pages(page_count)
         pages = range(index, index + page_count)
         arena.set_states(pages, _TAKEN)
         owner = (ctypes.c_ubyte * size).from_address(arena.get_address(index))
         weakref.finalize(owner, BufferPool._release_pages, weakref.ref(self), arena, pages).atexit = False
         return memoryview(owner).cast("B")
 
-    def _find_idle_pages(self, page_count: int) -> tuple[_Arena, int]:
+    def _find_free_pages(self, page_count: int) -> tuple[_Arena, int]:
         """Return the first fit, which leaves the later pages unused."""
         for arena in self._arenas:
-            if (index := arena.page_states.find(_IDLE * page_count)) >= 0:
-                return arena, index
-        self._arenas.append(_map_arena(max(page_count, min(BUFFERS_PER_ARENA * page_count, MAX_ARENA_PAGE_COUNT))))
+            for pages in arena.list_free_ranges():
+                if len(pages) >= page_count:
+                    return arena, pages.start
+        self._arenas.append(_map_arena(max(page_count, ARENA_PAGE_COUNT)))
         return self._arenas[-1], 0
 
     @staticmethod
     def _release_pages(get_pool: "weakref.ref[BufferPool]", arena: _Arena, pages: range) -> None:
-        pool = get_pool()  # While this reference exists, `_unmap_idle_pages` cannot start.
+        pool = get_pool()  # While this reference exists, `_unmap_free_pages` cannot start.
         if pool and sum(item.page_states.count(_IDLE) for item in pool._arenas) < MAX_IDLE_PAGE_COUNT:
             arena.set_states(pages, _IDLE)
         else:
