@@ -8,12 +8,12 @@ from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader, decode_hea
 
 
 class SegmentVerifier:
-    def __init__(self, segment_id: str, size: int) -> None:
+    def __init__(self, segment_id: str, size: int, *, has_xxh3: bool = True) -> None:
         self.header: SegmentHeader | None = None
         self.segment_id = segment_id
         self.size = validate_size(size)
         self._hasher = blake3()
-        self._xxh3_hasher = xxh3_128()
+        self._xxh3_hasher = xxh3_128() if has_xxh3 else None
         self._offset = 0
         self._prefix = bytearray()
         self._bool_ranges: list[tuple[int, int]] = []
@@ -33,7 +33,8 @@ class SegmentVerifier:
             if overlap and bytes(overlap).translate(None, b"\0\1"):
                 raise InvalidSegmentError("The segment is not canonical: a bool column has a byte other than 0 or 1.")
         self._hash_chunk(view)
-        self._xxh3_hasher.update(view)
+        if self._xxh3_hasher:
+            self._xxh3_hasher.update(view)
         self._offset = stop
 
     def finish(self) -> SegmentHeader:
@@ -47,6 +48,7 @@ class SegmentVerifier:
     def get_xxh3(self) -> str:
         """Return a hash of the bytes that passed `finish`. It finds later damage six times faster than the ID does."""
         self.finish()
+        assert self._xxh3_hasher, "get_xxh3 requires has_xxh3=True."
         return self._xxh3_hasher.hexdigest()
 
     def _hash_chunk(self, view: memoryview) -> None:

@@ -102,7 +102,7 @@ def decompress_into(segment_id: str, stored_file: memoryview, output: memoryview
     except zstandard.ZstdError as error:
         raise InvalidSegmentError(f"The compressed file cannot be decoded: {error}.") from error
     if not (is_verified and len(output) == first_frame.content_size <= first_frame.window_size):
-        verifier = SegmentVerifier(segment_id, len(output))
+        verifier = SegmentVerifier(segment_id, len(output), has_xxh3=False)
         verifier.update(output)
         verifier.finish()
     return output
@@ -119,7 +119,7 @@ async def verify_decompressed(
     segment_id: str, header: SegmentHeader, chunks: AsyncIterator[Chunk], run_blocking: BlockingRunner
 ) -> None:
     """Raise InvalidSegmentError unless a compressed file decodes to `segment_id`, with its preamble's `header`."""
-    verifier = SegmentVerifier(segment_id, header.size)
+    verifier = SegmentVerifier(segment_id, header.size, has_xxh3=False)
 
     def hash_available(decoder: _StreamDecoder) -> Chunk:
         """One thread call takes all bytes that have arrived: each call costs several iterations of the event loop."""
