@@ -83,3 +83,31 @@ The same restriction reproduces the gap to the baseline without a busy host ([fi
 A whole run, with its start-up, took 160 to 165 s of CPU time against 127 to 141 s. The median save took 2.9 to 6.3 times as long,
 and the median hand-over about twice as long. So either the extra work saturates the cores, or a save now waits for the scheduler
 more often. Neither has been profiled.
+
+## Calls and commands, 0.2.0 against 0.3.0
+
+`python -m benchmarks.interfaces --runs 2` ran three times for each release, alternately, on an idle 32-core AMD EPYC VM, with random
+bytes and no relays. 0.3.0 is bdbc4ae. Cells give milliseconds: the median of the three runs' medians, for 0.2.0 and then 0.3.0.
+
+| | 1 kB | 40 MB | 400 MB |
+|---|---|---|---|
+| `publish` | 14, 24 | 117, 85 | 763, 547 |
+| then `wait` | 23, 20 | 36, 73 | 261, 396 |
+| Their sum, in each run | 37, 28, 48; 40, 42, 47 | 153, 148, 156; 157, 159, 167 | 1,027, 1,003, 1,100; 900, 943, 969 |
+| `pull` of a prefetched segment | 6.6, 5.4 | 12, 9.5 | 45, 53 |
+| A remote agent's `publish` | 13, 11 | 108, 67 | 762, 532 |
+| Its `pull` | 7.2, 8.6 | 99, 121 | 873, 815 |
+| `replayhub publish` | 368, 387 | 558, 554 | 1,567, 1,574 |
+| `replayhub pull` | 449, 382 | 468, 420 | 670, 619 |
+| curl PUT | 33, 29 | **124, 155** | **769, 904** |
+| curl GET | 21, 21 | 103, 96 | 799, 745 |
+| `replayhub prune` | 412, 447 | 481, 493 | 711, 762 |
+
+With 100 segments, `list_available` took 2.2 and 3.9 ms, `Agent()` 9.3 and 13.2, `replayhub status` 316 and 368, and `replayhub --version` 136 and 117.
+The other calls differed by less than their runs did. `publish` of 1 kB is each process's first, and single calls took 8 to 44 ms.
+
+**The worst regression is a PUT of random bytes by curl:** 25% at 40 MB (runs of 127, 124, 123 against 163, 138, 155) and 18% at 400 MB.
+Without `is_incompressible=true`, which the Python client derives from a sample, the site tries to compress the segment while it arrives.
+On a saturated machine with tmpfs, a site's CPU time for 40 MB was 560 ms without the parameter, 315 to 320 ms with it, and 275 to 315 ms in 0.2.0
+(medians of 10, twice). Its elapsed times were too noisy to show that this explains the whole gap. It stays: the site cannot give up after
+the first megabytes, because a column that repeats the first one starts in the middle of the stream.

@@ -22,6 +22,7 @@ from benchmarks.transfers.load import (
 from benchmarks.transfers.table import Figures
 
 SAVE_COUNT = 15
+SMALL_OBJECT_BYTES = 100_000
 WRITER_COUNT = 8
 SAVES_PER_WRITER = 8  # A burst. Hubs defer most moves of replicas to their homes until it ends, so those are untimed.
 SERVING_READER_COUNT = 32
@@ -76,15 +77,16 @@ def compute_rates(results: list[ClientResult], start_time: float, size: int) -> 
 
 def measure_saves(store_type: type[Store], size: int, reader_count: int) -> Figures:
     with run_store(store_type, SERVER_CORES) as (_, client):
-        idle = save_sequentially(client, size)
+        idle, small = save_sequentially(client, size), save_sequentially(client, SMALL_OBJECT_BYTES)
         with run_readers(client, reader_count, idle.object_ids) as readers:
             start_time = time.monotonic()
             time.sleep(RAMP_UP_SECONDS)
             loaded = save_sequentially(client, size)
         download_rate, reader_cores = compute_rates(readers, start_time, size)
-        verify_saves(client, [idle, loaded])
+        verify_saves(client, [idle, small, loaded])
     return {
         "save ms": 1000 * statistics.median(idle.durations),
+        "100 kB save ms": 1000 * statistics.median(small.durations),
         "8 writers MB/s": measure_throughput(store_type, size),
         "save behind readers ms": 1000 * statistics.median(loaded.durations),
         "readers MB/s": download_rate,
