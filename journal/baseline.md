@@ -104,7 +104,7 @@ bytes and no relays. 0.3.0 is bdbc4ae. Cells give milliseconds: the median of th
 | `replayhub prune` | 412, 447 | 481, 493 | 711, 762 |
 
 With 100 segments, `list_available` took 2.2 and 3.9 ms, `Agent()` 9.3 and 13.2, `replayhub status` 316 and 368, and `replayhub --version` 136 and 117.
-The other calls differed by less than their runs did. `publish` of 1 kB is each process's first, and single calls took 8 to 44 ms.
+The other calls differed by less than their runs did. Single calls of `publish` with 1 kB, which include each process's first, took 8 to 44 ms.
 
 **The worst regression is a PUT of random bytes by curl:** 25% at 40 MB (runs of 127, 124, 123 against 163, 138, 155) and 18% at 400 MB.
 Without `is_incompressible=true`, which the Python client derives from a sample, the site tries to compress the segment while it arrives.

@@ -25,7 +25,7 @@ SYSTEMS = {
     "garage-mirror": systems.GarageMirrors,
     "garage-mirror-kill": node_failure.FailingGarageMirrors,
 }
-WORKLOAD = "--loopback --hubs 3 --sites 4 --agents 16 --warmup 3s --duration 12s --timeout 12s --observed-sites 0"
+WORKLOAD = "--hubs 3 --sites 4 --agents 16 --warmup 3s --duration 20s --timeout 20s --observed-sites 0"
 
 
 def measure_rounds(system: type, options: list[str]) -> Figures:
@@ -45,7 +45,7 @@ def measure_rounds(system: type, options: list[str]) -> Figures:
 
 @click.command(context_settings={"ignore_unknown_options": True})
 @click.option("--system", "names", type=click.Choice(SYSTEMS), multiple=True, default=list(SYSTEMS))
-@click.option("--segments-per-hour", "rates", type=int, multiple=True, default=[6000], show_default=True)
+@click.option("--segments-per-hour", "rates", type=int, multiple=True, default=[3000], show_default=True)
 @runs_option
 @click.argument("round_options", nargs=-1, type=click.UNPROCESSED)
 def main(names: tuple[str, ...], rates: tuple[int, ...], run_count: int, round_options: tuple[str, ...]) -> None:
