@@ -7,15 +7,15 @@ import numpy as np
 import pytest
 
 from replayhub.client import buffer_pool
-from replayhub.client.buffer_pool import BufferPool
+from replayhub.client.buffer_pool import PAGE_BYTES, BufferPool
 from replayhub.client.read_ahead import select_read_ahead
-from replayhub.store.sealed_files import HUGE_PAGE_BYTES, libc
+from replayhub.store.sealed_files import libc
 from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.status import SegmentEntry
 
 
 def allocate_array(pool, page_count):
-    return np.frombuffer(pool.allocate_buffer(page_count * HUGE_PAGE_BYTES - 7), np.uint8)
+    return np.frombuffer(pool.allocate_buffer(page_count * PAGE_BYTES - 7), np.uint8)
 
 
 @pytest.fixture
@@ -37,11 +37,11 @@ def unmapped_pages(monkeypatch):
 
 def test_buffer_is_reused_only_after_its_last_view():
     pool = BufferPool()
-    column = np.frombuffer(pool.allocate_buffer(5_000_000).toreadonly(), np.uint8)[10:]
+    column = np.frombuffer(pool.allocate_buffer(3 * PAGE_BYTES).toreadonly(), np.uint8)[10:]
     address = column.ctypes.data - 10
     other = allocate_array(pool, 3)
 
-    assert other.ctypes.data == address + 3 * HUGE_PAGE_BYTES
+    assert other.ctypes.data == address + 3 * PAGE_BYTES
     del column
     assert allocate_array(pool, 3).ctypes.data == address
 
@@ -54,13 +54,13 @@ def test_released_pages_are_merged_and_split_for_other_sizes():
 
     assert allocate_array(pool, 11).ctypes.data == address
     arrays = [allocate_array(pool, 3) for _ in range(4)]
-    assert [array.ctypes.data for array in arrays] == [address + 3 * index * HUGE_PAGE_BYTES for index in range(4)]
+    assert [array.ctypes.data for array in arrays] == [address + 3 * index * PAGE_BYTES for index in range(4)]
 
 
 def test_buffer_that_outlives_its_pool_keeps_only_its_own_pages(unmapped_pages):
     pool = BufferPool()
     released, kept = allocate_array(pool, 3), allocate_array(pool, 3)
-    pages = [released.ctypes.data + index * HUGE_PAGE_BYTES for index in range(buffer_pool.ARENA_PAGE_COUNT)]
+    pages = [released.ctypes.data + index * PAGE_BYTES for index in range(buffer_pool.ARENA_PAGE_COUNT)]
     kept[:] = 5
     del released, pool
 
@@ -72,15 +72,15 @@ def test_buffer_that_outlives_its_pool_keeps_only_its_own_pages(unmapped_pages):
 
 def test_idle_pages_are_bounded(unmapped_pages):
     pool = BufferPool()
-    arrays = [allocate_array(pool, 32) for _ in range(20)]
+    arrays = [allocate_array(pool, 256) for _ in range(20)]
     arrays.clear()
 
-    assert 20 * 32 - len(unmapped_pages) == buffer_pool.MAX_IDLE_PAGE_COUNT
+    assert 20 * 256 - len(unmapped_pages) == buffer_pool.MAX_IDLE_PAGE_COUNT
 
 
 def test_unused_pages_do_not_count_as_idle(unmapped_pages):
     pool = BufferPool()
-    arrays = [allocate_array(pool, 65) for _ in range(3)]  # Each leaves 63 pages of its arena unused.
+    arrays = [allocate_array(pool, 513) for _ in range(3)]  # Each leaves 511 pages of its arena unused.
     arrays.clear()
 
     assert not unmapped_pages
@@ -103,7 +103,7 @@ def test_buffers_of_concurrent_threads_never_overlap():
             index = generator.randrange(2)
             if index in markers:
                 assert (markers.pop(index) == 2 * seed + index).all()
-            markers[index] = allocate_array(pool, generator.randint(3, 6))[:: HUGE_PAGE_BYTES // 2]
+            markers[index] = allocate_array(pool, generator.randint(3, 6))[:: PAGE_BYTES // 2]
             markers[index][:] = 2 * seed + index
 
     with ThreadPoolExecutor(4) as executor:

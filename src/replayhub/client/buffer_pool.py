@@ -14,9 +14,10 @@ from typing import NamedTuple
 from replayhub.client.resident_memory import allocate_buffer
 from replayhub.store.sealed_files import HUGE_PAGE_BYTES, libc
 
-MIN_POOLED_BYTES = 2 * HUGE_PAGE_BYTES  # Whole huge pages would waste too much on a smaller buffer. `malloc` reuses it.
-ARENA_PAGE_COUNT = 128  # Unless one buffer needs more.
-MAX_IDLE_PAGE_COUNT = 192  # From this count on, a released buffer is unmapped.
+PAGE_BYTES = 256 * 1024  # The unit of allocation. Adjacent buffers may share a huge page.
+MIN_POOLED_BYTES = 2 * PAGE_BYTES  # Whole pages would waste too much on a smaller buffer, which `malloc` reuses.
+ARENA_PAGE_COUNT = 1024  # Unless one buffer needs more.
+MAX_IDLE_PAGE_COUNT = 1536  # From this count on, a released buffer is unmapped.
 LOCK_TIMEOUT_SECONDS = 0.01
 
 _MADV_HUGEPAGE = 14
@@ -33,7 +34,7 @@ class _Arena(NamedTuple):
     page_states: bytearray
 
     def get_address(self, page_index: int) -> int:
-        return self.address + page_index * HUGE_PAGE_BYTES
+        return self.address + page_index * PAGE_BYTES
 
     def list_free_ranges(self) -> list[range]:
         return [range(*match.span()) for match in re.finditer(b"[^%b]+" % _TAKEN, bytes(self.page_states))]
@@ -42,12 +43,12 @@ class _Arena(NamedTuple):
         self.page_states[pages.start : pages.stop] = state * len(pages)  # It is atomic, so a finalizer needs no lock.
 
     def unmap_pages(self, pages: range) -> None:
-        libc.munmap(self.get_address(pages.start), len(pages) * HUGE_PAGE_BYTES)
+        libc.munmap(self.get_address(pages.start), len(pages) * PAGE_BYTES)
 
 
 def _map_arena(page_count: int) -> _Arena:
     """Raise MemoryError if the address space is exhausted."""
-    size, flags = page_count * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
+    size, flags = page_count * PAGE_BYTES, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
     start = libc.mmap(None, size + HUGE_PAGE_BYTES, mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, 0)
     if start == -1:
         raise MemoryError(f"Cannot map an arena of {size} bytes.")
@@ -85,7 +86,7 @@ class BufferPool:
         return allocate_buffer(size)
 
     def _create_buffer(self, size: int) -> memoryview:
-        page_count = -(-size // HUGE_PAGE_BYTES)
+        page_count = -(-size // PAGE_BYTES)
         arena, index = self._find_free_pages(page_count)
         pages = range(index, index + page_count)
         arena.set_states(pages, _TAKEN)
