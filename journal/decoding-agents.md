@@ -82,6 +82,83 @@ ahead, and 7.8 ms with those but no reused buffers. Eight give 6.7 ms, and were 
 | `replayhub pull` | 611 / 1,501 | 585 / 1,304 | 568 / 1,242 |
 | `curl` | 97 / 1,450 | 79 / 1,375 | 83 / 1,641 |
 
+## The slowest rounds
+
+At full size, the slowest rounds with crops pull 140 to 270 cached segments: 2.9 s at the [peak](full-size-transfers.md), and 5.0 s at the
+[growth target](growth-run.md).
+
+### Roofline
+
+Least milliseconds of one core for 40 MB. A busy machine takes 20 to 50% more.
+
+| Step | `crop_int16` | `crop_float32_normalized` |
+|---|---|---|
+| Decode into a used buffer | 10, a third of it Huffman | 18, three quarters of it Huffman |
+| Copy and hash the stored file, estimated from its size | 0.4 | 2.5 |
+| The harness's read | 2 | 2 |
+| New memory, if any: huge pages; from the hypervisor | 5; about 50 | The same |
+
+| Pull | Cores | In the site's memory | Limit, s | With arrivals (60 ms each) and one save (0.2 s of CPU) |
+|---|---|---|---|---|
+| Peak, 210 of `crop_int16` | 3 | 100 | (110 x 10.4 + 210 x 2) / 3 = 0.52 | 0.62 |
+| Peak, 210 of floats | 3 | 100 | 0.89 | 1.0 |
+| Growth, 250 of `crop_int16` | 2 | 62 | 1.23 | 1.5 |
+| Growth, a slow agent's 1,300 | 2 | 62 | 7.7 | 9.0 |
+
+The agent already decoded in one pass into its destination, hashed only the stored file, and spent 2% on requests. **With equal sizes it was
+near the limit:** 1.69 s for the third row, on a lightly loaded machine. The gap was in mixed sizes, which this benchmark had lacked.
+
+### Changes
+
+The pool reused a buffer only for a segment of nearly its size, and dropped it otherwise. With the peak's 6 to 100 MB, a pull allocated
+1.6 to 2.5 GB, and clearing pages was its largest cost (23%). **The pool now hands out runs of pages from arenas,** which merge and split
+for any size. A segment that outlives its pull keeps only its own pages.
+
+Each change by itself, on 3 cores of a machine at a load average of 50 to 90. Times are medians of 7 or 8 interleaved pulls, and vary by 30%.
+
+| Change | Pull | New memory, MB | Seconds |
+|---|---|---|---|
+| Arenas | 210 mixed | 2,490 to 390 | 1.87 to 1.38 |
+| Segments in the site's memory take no decoding thread's turn | The same | 390 | 1.38 to 1.31, within the noise |
+| Both, and stored files in the pool: 75,000 to 4,500 page faults | 110 mixed floats | 990 to 610 | 1.83 to 1.35 |
+| Unused pages do not count against the idle limit | The same | 610 to 550 | 1.35 to 1.26, within the noise |
+| Pages of 256 KiB. With 2 MiB, smaller segments went to `malloc`. | 150 of 3 MB | | 0.48 to 0.31; the old pool took 0.32 |
+| No XXH3 hash of decoded bytes, which nothing read | | | 2 to 3 ms of a site's 63 for each segment |
+
+All but the page size together: `python -m benchmarks.pulls --rate 16 --agents 3 --save`, three alternating runs on an otherwise idle machine of
+32 cores. The five rows ran at once on separate cores, and shared the memory's bandwidth. Seconds of the pull, median (range).
+
+| Further options | Before | Now | Limit |
+|---|---|---|---|
+| `--peak-sizes --segments 210 --memory-cache-size 4GB` | 1.82 (1.42 to 2.00) | **1.31** (1.30 to 1.46) | 0.6 |
+| The same with `--payload crop_float32_normalized` | 2.18 (2.04 to 2.26) | **1.69** (1.63 to 1.90) | 1.0 |
+| `--site-cores 2 --memory-cache-size 2.5GB` | 2.46 (2.13 to 2.56) | 2.19 (2.11 to 2.34) | 1.3 |
+| The first row with 6 GB | 1.19 (1.17 to 1.53) | 1.14 (1.12 to 1.27) | 0.4 |
+| The third row with 3.75 GB | 2.27 (2.07 to 2.36) | 2.07 (1.90 to 2.45) | 1.2 |
+
+Only the first two gains exceed the noise. The save beside the first row's pull took 0.34 s instead of 0.28, because that pull now fills the cores.
+
+### Not kept
+
+| Option | Result |
+|---|---|
+| The best fit among whole buffers | It still allocated 980 MB of 1,620, and was no faster. |
+| The site takes 3/4 of the spare memory | The last two rows: 6 to 13%. An idle host of 12 GiB would have 5 GB left for a learner's sudden allocation instead of 7. |
+| No Huffman coding (level -1) | `crop_int16` decodes in 6.5 ms, but takes 0.086 of its raw size, over the limit of 0.07. Floats decode in **4 ms instead of 18**, for 8.6% more bytes. A burst of floats already needs about 300 MB/s of the 310 to 360 that a hub reaches. It would win behind relays. |
+| Other levels, match lengths, hash sizes and job sizes | None that stayed under 0.07 decoded faster beyond the noise. |
+| A sparser long-range search (`ldm_hash_rate_log=9`) | It encodes about 10 ms sooner, and stores up to 11% more of other payloads. |
+| The `zstd` tool's decoder, version 1.5.4 | 11.6 and 17.8 ms: no faster. |
+| Loading threads at nice 5 or 19; one or two fewer threads | No gain for the pull, or for a save beside it. |
+
+### What stands in the way
+
+- **Decoding and reading are 12 ms of a core for each segment at best, and 16 to 18 while other cores use the memory.** The growth target's 2 s leave
+  13 ms for each of 270, so only idle processors of this speed could meet it. More cores or memory at a site would help; no parameter of the format does.
+- **The consumer is serial.** At the peak its reads take 0.9 s of the 1.3, including its waits for a core, and the wait for decoding only 0.3.
+- **Each pull touches 250 to 550 MB of new memory,** which costs 0.3 to 0.6 s of CPU where a hypervisor has taken it back. Keeping it between pulls
+  would charge that memory to every idle agent.
+- **The full-size runs were 1.6 to 2 times slower than the "Before" column.** Their records of single deliveries were not examined, so the shares of steal and of slower processors are unknown.
+
 ## Wrong guesses and traps
 
 - **The first comparison** ([compression.md](compression.md#decoding-at-the-site-or-in-each-agent)) charged an agent 42 ms, of which 30
