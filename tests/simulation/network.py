@@ -132,7 +132,9 @@ class SimulatedChannel:
             await cancel_tasks([sending])
 
     @contextlib.asynccontextmanager
-    async def get_segment(self, segment_id, start=0, stop=None, *, priority=Priority.PULL, is_relay_fill=False):
+    async def get_segment(
+        self, segment_id, start=0, stop=None, *, priority=Priority.PULL, is_relay_fill=False, weight_factor=1
+    ):
         async def handle_get(node, principal, send_response):
             as_stored = self._process is not self._world.client_process  # Only nodes ask for stored files.
             header, body = f"bytes={start}-{stop - 1 if stop else ''}", None
@@ -141,7 +143,9 @@ class SimulatedChannel:
             def count_delivered_bytes():
                 return body.count_delivered_bytes() if body else 0
 
-            request = ReadRequest(as_stored, priority, is_relay_fill, range_time, lambda: count_delivered_bytes)
+            request = ReadRequest(
+                as_stored, priority, is_relay_fill, weight_factor, range_time, lambda: count_delivered_bytes
+            )
             async with node.open_segment(principal, segment_id, request) as source:
                 self._world.counts["transfer: download resumed"] += start > 0
                 byte_range = parse_range(header, source.size)

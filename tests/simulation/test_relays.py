@@ -10,9 +10,11 @@ import pytest
 
 from replayhub.concurrency import get_time
 from replayhub.errors import AuthenticationError, BusyError, SegmentPrunedError
+from replayhub.node import range_downloader
 from replayhub.segment.encoding import encode_segment
 from replayhub.segment.stored_file import decode_preamble
-from replayhub.transfer.events import Priority
+from replayhub.transfer.events import Direction, Priority
+from replayhub.transfer.flow_control import TARGET_DELAY_SECONDS
 from replayhub.transport.messages.access import SetSiteAccess
 from replayhub.transport.messages.base import Upload
 from replayhub.transport.messages.sync import Ping
@@ -281,3 +283,37 @@ def test_relay_refuses_ranges_during_its_own_save():
         assert await request_range() == segment_id
 
     run_with_relays(script)
+
+
+def test_site_reports_its_slow_link_to_the_hub():
+    async def script(world):
+        def record_factor(principal, request, source):
+            factors.append(request.weight_factor)
+            return schedule_response(principal, request, source)
+
+        factors, scheduler = [], world.hubs[0].node.scheduler
+        schedule_response, scheduler.schedule_response = scheduler.schedule_response, record_factor
+        world.network._links[world.sites[1].name] = Link(SITE_RATE), Link(SITE_RATE / 8)
+        await distribute_segments(world, 2)
+        assert (factors[0], factors[-1]) == (1, 4)
+
+    run_with_relays(script, site_count=2, relay_count=0)
+
+
+@pytest.mark.parametrize("is_link_fast", [True, False])
+def test_only_a_fast_link_has_a_longer_queue_and_only_while_its_site_is_behind(monkeypatch, is_link_fast):
+    async def script(world):
+        async def record_target(download, size):
+            targets.append(downloader.planner.links[Direction.DOWNLOAD].target_seconds)
+            await run_download(download, size)
+
+        targets, downloader = [], world.sites[1].node.downloader
+        run_download, downloader.run_download = downloader.run_download, record_target
+        world.network._links[world.sites[1].name] = Link(SITE_RATE), Link(SITE_RATE / 8)
+        await distribute_segments(world, 8)
+        await distribute_segments(world, 1)
+        expected = range_downloader.CATCH_UP_DELAY_SECONDS if is_link_fast else TARGET_DELAY_SECONDS
+        assert (targets[0], targets[-2], targets[-1]) == (TARGET_DELAY_SECONDS, expected, TARGET_DELAY_SECONDS)
+
+    monkeypatch.setattr(range_downloader, "MIN_CATCH_UP_BYTES_PER_SECOND", SITE_RATE / (16 if is_link_fast else 4))
+    run_with_relays(script, site_count=2, relay_count=0)

@@ -167,12 +167,14 @@ def test_priority_wait_and_refusal_of_a_range_cross_the_connection(node):
 
     def use_node():
         node.service.get_wait_seconds = lambda: 0.25
-        assert asyncio.run(download_range(node, priority=Priority.MOVE, is_relay_fill=True))[1] == 0.25
+        assert asyncio.run(download_range(node, priority=Priority.MOVE, is_relay_fill=True, weight_factor=3))[1] == 0.25
         asyncio.run(download_range(node, stop=None))
         bounded, unbounded = node.service.requests
         assert (bounded.priority, bounded.is_relay_fill, bounded.range_time is None) == (Priority.MOVE, True, False)
         assert (unbounded.priority, unbounded.is_relay_fill, unbounded.range_time) == (Priority.PULL, False, None)
-        assert send_request(node.channel, "GET", STORED_PATH + "&priority=first").status == 400
+        assert (bounded.weight_factor, unbounded.weight_factor) == (3, 1)
+        for parameter in "priority=first", "weight_factor=5", "weight_factor=0", "weight_factor=nan":
+            assert send_request(node.channel, "GET", f"{STORED_PATH}&{parameter}").status == 400
         node.service.get_wait_seconds = refuse_range
         assert send_request(node.channel, "GET", STORED_PATH, headers=create_range_header()).status == 503
         with pytest.raises(BusyError):

@@ -38,6 +38,15 @@ async def test_clients_get_equal_bytes_despite_stalled_cancelled_parallel_small_
 
 
 @run_simulated
+async def test_weight_factor_multiplies_the_share_of_a_site():
+    sender = ModelSender(1e12, rate_limit=100e6)
+    sender.start_clients(["slow"], priority=Priority.LATE_PREFETCH, weight_factor=4)
+    sender.start_clients(["fast"], priority=Priority.LATE_PREFETCH)
+    await sender.measure_rate(10, warm_up_seconds=2)
+    assert dict(sender.sent_bytes) == pytest.approx({"slow": 800e6, "fast": 200e6}, rel=0.03)
+
+
+@run_simulated
 async def test_classes_are_served_in_order():
     sender, order = ModelSender(1e12, rate_limit=100e6), []
 

@@ -1,7 +1,11 @@
-"""Estimates how fast the network produces segments, and how fast this node can download them. Only for display (R3)."""
+"""Estimates how fast the network produces segments, and how fast this node can download them.
+
+R3: the estimates are displayed, and order downloads. No answer depends on them.
+"""
 
 import contextlib
 import itertools
+import math
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 
@@ -17,6 +21,8 @@ MIN_SAMPLE_SECONDS = 2.0
 MIN_SAMPLE_BYTES = 8_000_000
 SAMPLE_SECONDS = 60.0
 SAMPLE_COUNT = 5
+PEAK_SAMPLE_SECONDS = 1.0
+PEAK_SAMPLE_COUNT = 600
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS hourly_output (hour INTEGER PRIMARY KEY, first_time REAL NOT NULL, size INTEGER NOT NULL);
@@ -64,9 +70,13 @@ class DownloadMeter:
     """Divides recent bytes by the time during which at least one download was receiving."""
 
     def __init__(self) -> None:
+        # A lower bound on the link's rate, once there is a sample. Unlike the mean, it stays while the hubs are busy.
+        self.peak_bytes_per_second = math.inf
         self._active_count = 0
         self._last_time = 0.0
         self._samples = deque([(0.0, 0)], maxlen=SAMPLE_COUNT)  # Seconds and bytes.
+        self._peak_sample = 0.0, 0
+        self._peak_rates: deque[float] = deque(maxlen=PEAK_SAMPLE_COUNT)
 
     @contextlib.asynccontextmanager
     async def measure_transfer(self) -> AsyncIterator[None]:
@@ -82,7 +92,15 @@ class DownloadMeter:
         if self._samples[-1][0] >= SAMPLE_SECONDS:
             self._samples.append((0.0, 0))
         (seconds, size), now = self._samples[-1], get_time()
-        self._samples[-1], self._last_time = (seconds + now - self._last_time, size + byte_count), now
+        self._samples[-1] = seconds + now - self._last_time, size + byte_count
+        self._record_peak_sample(now - self._last_time, byte_count)
+        self._last_time = now
+
+    def _record_peak_sample(self, seconds: float, byte_count: int) -> None:
+        self._peak_sample = seconds, byte_count = self._peak_sample[0] + seconds, self._peak_sample[1] + byte_count
+        if seconds >= PEAK_SAMPLE_SECONDS:
+            self._peak_rates.append(byte_count / seconds)
+            self._peak_sample, self.peak_bytes_per_second = (0.0, 0), max(self._peak_rates)
 
     def get_bytes_per_second(self) -> float | None:
         seconds, size = sum(sample[0] for sample in self._samples), sum(sample[1] for sample in self._samples)

@@ -26,7 +26,14 @@ from replayhub.store.incoming import IncomingSegment
 from replayhub.store.volume import Chunk
 from replayhub.transfer import events
 from replayhub.transfer.events import Direction, Failure, Priority, Version
-from replayhub.transfer.flow_control import BLOCK_BYTES, MAX_ROUTE_BYTES, REFUSAL_SECONDS, Route
+from replayhub.transfer.flow_control import (
+    BLOCK_BYTES,
+    MAX_ROUTE_BYTES,
+    REFUSAL_SECONDS,
+    TARGET_DELAY_SECONDS,
+    Route,
+    compute_weight_factor,
+)
 from replayhub.transport.messages.replication import ReportCorruption
 from replayhub.transport.service import Download
 
@@ -36,6 +43,8 @@ CHECK_INTERVAL_SECONDS = 0.05
 WHOLE_FILE_SECONDS = 600.0  # After a proxy has ignored `Range`, downloads request whole files for this long.
 WHOLE_FILE_PASS_COUNT = 2
 MAX_PAUSED_WINDOW_BYTES = 4 * 1024 * 1024  # That of a link of 160 Mbit/s.
+CATCH_UP_DELAY_SECONDS = 0.45
+MIN_CATCH_UP_BYTES_PER_SECOND = 30e6  # A slower link needs so little of its peers that it is full anyway.
 
 
 class _RangeIgnoredError(Exception):
@@ -71,6 +80,12 @@ class RangeDownloader:
         """The planner paces requests. The limiter also counts the bytes that no planner has requested."""
         self.planner.links[Direction.DOWNLOAD].rate_limit = bytes_per_second
         self.rate_limiter = RateLimiter(bytes_per_second)
+
+    def set_behind(self, is_behind: bool) -> None:
+        """A fast link that is behind keeps more bytes outstanding, so that it stays full while its peers are busy."""
+        is_fast = MIN_CATCH_UP_BYTES_PER_SECOND < self.meter.peak_bytes_per_second < math.inf
+        seconds = CATCH_UP_DELAY_SECONDS if is_behind and is_fast else TARGET_DELAY_SECONDS
+        self.planner.links[Direction.DOWNLOAD].set_target(seconds)
 
     async def record_downloaded_bytes(self, byte_count: int) -> None:
         """Count bytes as they crossed the network, and wait until the rate limit allows the next ones."""
@@ -291,7 +306,12 @@ class RangeDownloader:
                     elif get_time() < self._whole_file_end_time:
                         raise _RangeIgnoredError
                 opening = link.channel.get_segment(
-                    download.id, part.start, part.stop, priority=request.priority, is_relay_fill=request.is_relay_fill
+                    download.id,
+                    part.start,
+                    part.stop,
+                    priority=request.priority,
+                    is_relay_fill=request.is_relay_fill,
+                    weight_factor=compute_weight_factor(self.meter.peak_bytes_per_second),
                 )
                 response = await stack.enter_async_context(opening)
                 if response.is_range_ignored:

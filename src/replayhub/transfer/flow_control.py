@@ -37,6 +37,19 @@ SLOW_START_FACTOR = 3
 NEGLIGIBLE_RATE_FACTOR = 8
 TARGET_WAIT_SECONDS = 0.15  # A queue at the peer that keeps its link full, and rarely ends in a refusal.
 MAX_PROBE_INTERVAL_SECONDS = 60.0  # Probes then repeat under 0.5% of the bytes on a busy link.
+FAST_LINK_BYTES_PER_SECOND = 125e6
+MAX_WEIGHT_FACTOR = 4
+
+
+def compute_weight_factor(link_bytes_per_second: float) -> int:
+    """Return the factor by which a site asks a busy peer to raise its share.
+
+    A fast link soon makes up for lost time, and a slow one does not, so equal shares would make the slow sites' rounds
+    the longest. Their links bound what the others lose. A site that underestimates its link gets the share with which
+    it corrects the estimate (journal/final-figures.md).
+    """
+    ratio = FAST_LINK_BYTES_PER_SECOND / max(1.0, link_bytes_per_second)
+    return max(1, min(MAX_WEIGHT_FACTOR, round(ratio**2)))
 
 
 @dataclass(eq=False, slots=True)

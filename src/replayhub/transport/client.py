@@ -206,12 +206,14 @@ class HttpsChannel:
         *,
         priority: Priority = Priority.PULL,
         is_relay_fill: bool = False,
+        weight_factor: int = 1,
     ) -> AsyncIterator[Download]:
         is_fast = self._download_meter.min_bytes_per_second > DOWNLOAD_CHUNK_BYTES  # False after a timeout.
         chunk_bytes = DOWNLOAD_CHUNK_BYTES if is_fast else MIN_DOWNLOAD_CHUNK_BYTES
         has_range = bool(start or stop)
         body_seconds = INACTIVITY_TIMEOUT_SECONDS if stop else MAX_DOWNLOAD_SECONDS  # An interrupted range resumes.
-        query = f"{STORED_FORM_QUERY}&priority={priority.name.lower()}" + "&relay_fill=true" * is_relay_fill
+        query = f"{STORED_FORM_QUERY}&priority={priority.name.lower()}&weight_factor={weight_factor}"
+        query += "&relay_fill=true" * is_relay_fill
 
         async def open_download(stack: contextlib.AsyncExitStack) -> Response:
             builder = self._build_request("GET", f"{SEGMENTS_PATH}{segment_id}?{query}")

@@ -14,6 +14,7 @@ from replayhub.concurrency import get_time
 from replayhub.errors import InvalidRequestError, RangeNotSatisfiableError
 from replayhub.store.chunks import READ_CHUNK_BYTES, read_range
 from replayhub.transfer.events import Priority
+from replayhub.transfer.flow_control import MAX_WEIGHT_FACTOR
 from replayhub.transport.body_length import create_length_headers
 from replayhub.transport.connection_limits import ConnectionLimiter
 from replayhub.transport.delivery_meter import DeliveryMeter
@@ -23,6 +24,7 @@ from replayhub.transport.service import ReadRequest, SegmentSource, Service
 
 MAX_NATIVE_BYTES = 4 * 1024 * 1024  # The default limit of a socket's send buffer in Linux.
 PRIORITIES = {priority.name.lower(): priority for priority in Priority}
+WEIGHT_FACTORS = {str(factor): factor for factor in range(1, MAX_WEIGHT_FACTOR + 1)}
 
 
 def parse_range(header: str | None, size: int) -> tuple[int, int] | None:
@@ -44,13 +46,15 @@ def is_bounded_range(header: str | None) -> bool:
     return match is not None and int(match[2]) - int(match[1]) < MAX_NATIVE_BYTES
 
 
-@functools.lru_cache(maxsize=16)  # Nodes send only a few different ones.
-def _parse_query(query: str) -> tuple[bool, Priority, bool]:
-    """Return the first three fields of a `ReadRequest`."""
+@functools.lru_cache(maxsize=64)  # Nodes send only a few different ones.
+def _parse_query(query: str) -> tuple[bool, Priority, bool, int]:
+    """Return the first four fields of a `ReadRequest`."""
     fields = dict(urllib.parse.parse_qsl(query))
     if (priority := PRIORITIES.get(name := fields.get("priority", "pull"))) is None:
         raise InvalidRequestError(f"Invalid priority {name!r:.50}: expected one of {', '.join(PRIORITIES)}.")
-    return fields.get("form") == "stored", priority, fields.get("relay_fill") == "true"
+    if (factor := WEIGHT_FACTORS.get(text := fields.get("weight_factor", "1"))) is None:
+        raise InvalidRequestError(f"Invalid weight_factor {text!r:.50}: expected one of {', '.join(WEIGHT_FACTORS)}.")
+    return fields.get("form") == "stored", priority, fields.get("relay_fill") == "true", factor
 
 
 def _create_headers(source: SegmentSource, start: int, stop: int, *, is_partial: bool) -> Headers:
@@ -100,13 +104,13 @@ class SegmentSender:
 
     def _parse_request(self, exchange: Exchange) -> ReadRequest:
         scope = exchange.scope
-        as_stored, priority, is_relay_fill = _parse_query(scope.query_string)
+        as_stored, priority, is_relay_fill, weight_factor = _parse_query(scope.query_string)
         range_time = get_time() if as_stored and is_bounded_range(scope.headers.get("range")) else None
 
         def start_delivery_count() -> Callable[[], float]:
             return self._deliveries.start_count(int(scope.server.rpartition(":")[2]), scope.client)
 
-        return ReadRequest(as_stored, priority, is_relay_fill, range_time, start_delivery_count)
+        return ReadRequest(as_stored, priority, is_relay_fill, weight_factor, range_time, start_delivery_count)
 
     async def _locate_native_range(self, client_name: str, source: SegmentSource, start: int, stop: int) -> str | None:
         """Return the path from which Granian may send a range of a stored file, or None if it must be streamed.

@@ -265,4 +265,5 @@ class SendScheduler:
 def _get_weight(principal: Principal, request: ReadRequest) -> float:
     if principal.role == "hub" and request.priority is not Priority.MOVE:  # Sites wait for the peer's cache fill.
         return WEIGHTS[Priority.RESTORATION]
-    return max(WEIGHTS[request.priority], RELAY_FILL_WEIGHT * request.is_relay_fill)
+    weight = max(WEIGHTS[request.priority], RELAY_FILL_WEIGHT * request.is_relay_fill)
+    return weight if principal.role == "hub" else min(WEIGHTS[Priority.RESTORATION], weight * request.weight_factor)

@@ -50,6 +50,7 @@ class ReadRequest(NamedTuple):
     as_stored: bool = False  # This node's stored file, and not the decoded segment.
     priority: Priority = Priority.PULL
     is_relay_fill: bool = False
+    weight_factor: int = 1
     # When a request for a bounded range of the stored file arrived. Its client has other sources, so it may be refused.
     range_time: float | None = None
     # Returns a function that counts the response's bytes that the client has acknowledged. Infinity means unknown.
@@ -112,6 +113,7 @@ class Channel(Protocol):
         *,
         priority: Priority = Priority.PULL,
         is_relay_fill: bool = False,
+        weight_factor: int = 1,
     ) -> AbstractAsyncContextManager[Download]:
         """Download a hub's stored file of a segment, from `start` up to `stop` or the file's end.
 

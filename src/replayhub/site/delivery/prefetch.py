@@ -32,6 +32,7 @@ RESUME_COUNT_PER_STREAM = 256
 PREFETCH_ATTEMPT_COUNT = 4
 INITIAL_BYTES_PER_SECOND = 500e3  # Assumed until downloads have been measured.
 LATE_PREFETCH_SECONDS = 2.5  # After the save. A site that keeps up has started the download by then.
+BEHIND_SECONDS = 5.0  # With this lag, a round waits longer for its downloads than for its save.
 RETRY_SECONDS = 0.5
 OWN_UPLOAD_WAIT_SECONDS = 2.0
 
@@ -170,6 +171,8 @@ class Prefetcher:
         """Bring a segment into the cache. Return False if that failed and a retry may succeed."""
         segment_id = job.add.id
         await self._outbox.changed.wait_until(lambda: segment_id not in self._outbox.entries, OWN_UPLOAD_WAIT_SECONDS)
+        if not job.is_small:
+            self._node.downloader.set_behind(self.get_age_seconds(job.add) > BEHIND_SECONDS)
         try:
             await self._node.fetcher.fetch_segment(segment_id, should_suspend, priority=priority)
         except ReplayHubError as error:
