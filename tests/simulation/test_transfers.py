@@ -268,7 +268,8 @@ async def test_slow_pull_waits_only_for_the_uploads_of_its_round(size, upload_st
     node = Mock(downloader=Mock(meter=DownloadMeter()), fetcher=AsyncMock())
     node.cache.get_usable_bytes.return_value = 10**9
     prefetcher = Prefetcher(node, None, Mock(), None, SimpleNamespace(changed=Signal(), entries={}), None)
-    prefetcher.request_downloads("agent", [Job(0, SimpleNamespace(id=SEGMENT.id, size=size, stored_size=size))])
+    node.clock.get_time.return_value = 0.0
+    prefetcher.request_downloads("agent", [Job(0, SimpleNamespace(id=SEGMENT.id, size=size, stored_size=size, time=0))])
     await prefetcher.serve_demand(lambda max_start_time: upload_start_time < max_start_time)
     _, should_suspend = node.fetcher.fetch_segment.call_args.args
     assert should_suspend() == expected
