@@ -47,6 +47,23 @@ for 16 s, across the change of tasks. In each run, caps and one operator's prune
 217 of the 240 possible deliveries took place. Hubs that reach their cap during the partition refuse uploads, which then
 wait in the sites' outboxes. The slowest round took 16 s. P5 is checked only in runs that prune.
 
+## Repeated for 0.3.0
+
+`replayhub experiment --jobs 1` ran at 083aeb3 on one core, which one run keeps about 60% busy, of a machine with other load. The manual has that table. Paired by seed,
+sharing had 0.04 times the error of sites alone, and differed from pooled data by -0.09 ± 0.18 voxels. The counts of the faults condition above are those of the earlier run,
+before release 0.1.0, on 32 cores:
+
+| Condition | Experience and replay | All tasks | Own tasks | Worst task | Forgetting |
+|---|---|---|---|---|---|
+| sharing | All sites, balanced by task and site | 0.31 ± 0.10 | 0.27 ± 0.11 | 0.55 ± 0.21 | 0.11 ± 0.14 |
+| alone | Own site only, balanced by task | 7.82 ± 0.15 | 0.24 ± 0.05 | 15.79 ± 0.41 | 0.02 ± 0.07 |
+| pooled | One learner with every site's tasks and volumes from the start | 0.35 ± 0.14 | 0.33 ± 0.11 | 0.66 ± 0.31 | 0.10 ± 0.12 |
+| unbalanced | All sites, first-in, first-out | 0.58 ± 0.09 | 0.60 ± 0.12 | 1.00 ± 0.17 | 0.65 ± 0.23 |
+| faults | As sharing, with hub restarts, a partition and storage caps | 0.32 ± 0.10 | 0.27 ± 0.08 | 0.55 ± 0.22 | 0.11 ± 0.07 |
+
+Only unbalanced replay changed: its seeds now ended at 0.71, 3.76, 3.86, 2.52 and 1.33 voxels. The cause is not isolated, because the code and the
+machine both differ. A first attempt shared its core with tests, and was stopped after seed 0: unbalanced ended at 2.53 there, and faults at 2.09.
+
 ## At 40 sites and 150 agents
 
 One run each, with 6 hubs. All promise checks passed.
