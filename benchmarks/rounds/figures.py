@@ -242,6 +242,10 @@ def describe_run(item: AnalyzedRun) -> Row:
         "hub MB/s in the bound": item.hub_rate / 1e6,
         "measured peak, median hub": statistics.median(hub_rates) / 1e6,
         "busiest hub": max(hub_rates) / 1e6,
+        **{
+            f"peak {role} memory, MB": max(records.peak_memory_bytes.get(node.name, 0) for node in nodes) / 1e6
+            for role, nodes in (("hub", item.plan.hubs), ("site", item.plan.sites))
+        },
     }
 
 

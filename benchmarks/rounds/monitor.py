@@ -82,6 +82,8 @@ class Monitor:
                 agent_seconds = sum(map(read_cpu_seconds, self._agent_ids.get(name, ())))
                 if process_id := self._nodes.get_process_id(name):
                     counters = read_process_counters(process_id)
+                    memory, peaks = psutil.Process(process_id).memory_info(), self._nodes.records.peak_memory_bytes
+                    peaks[name] = max(peaks.get(name, 0), memory.rss - memory.shared)
             sample = Sample(time, interface.bytes_sent, interface.bytes_recv, *counters[:3], agent_seconds, counters[3])
             self._nodes.records.samples.setdefault(name, []).append(sample)
 

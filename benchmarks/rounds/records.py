@@ -71,6 +71,7 @@ class Records(msgspec.Struct):
     replica_times: dict[str, dict[str, float]] = {}  # The same for when the hub had the complete file.
     cache_bytes: dict[str, int] = {}  # By hub, at the end of the run.
     download_counts: dict[str, tuple[int, int]] = {}  # By site: all downloaded bytes, and those from relays.
+    peak_memory_bytes: dict[str, int] = {}  # By node: the highest sample of its resident memory, without files.
     samples: dict[str, list[Sample]] = {}  # By node.
     violations: list[str] = []
     errors: list[str] = []  # Failed calls. They cost time, and break no promise.

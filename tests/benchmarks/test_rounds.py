@@ -262,6 +262,7 @@ def test_loopback_run_verifies_every_delivery_and_keeps_its_records(tmp_path):
     (file,), figures = read_records(tmp_path), json.loads(run_command("report", tmp_path, "--json"))
     assert figures["runs"][0]["verified deliveries"] == 2 * len(file.plan.segments)
     assert figures["runs"][0]["unfinished"] == 0
+    assert min(figures["runs"][0][f"peak {role} memory, MB"] for role in ("hub", "site")) > 10
     assert run_command("report", tmp_path) == output
 
 
