@@ -20,6 +20,7 @@ PROPORTIONAL_CONSTANTS = [
     "transfer.flow_control.MAX_LINK_BYTES",
     "transport.send_scheduler.TURN_BYTES",
     "transport.send_scheduler.MIN_WINDOW_BYTES",
+    "transport.send_scheduler.SLOW_LINK_WINDOW_BYTES",
     "transport.send_scheduler.INITIAL_WINDOW_BYTES",
     "transport.send_scheduler.MAX_WINDOW_BYTES",
     "transport.segment_sender.MAX_NATIVE_BYTES",

@@ -51,6 +51,17 @@ async def test_persistent_fault_is_bypassed_in_every_upload(fault):
         assert await site.time_upload() < usual_seconds + 1
 
 
+@pytest.mark.parametrize(("megabits_per_second", "is_slow"), [(10, True), (10_000, False)])
+@run_simulated
+async def test_ranges_count_as_slow_only_on_a_slow_link_and_only_during_an_upload(megabits_per_second, is_slow):
+    site, answers = ModelSite(megabits_per_second), set()
+    upload = asyncio.create_task(site.time_upload())
+    while not (await asyncio.wait([upload], timeout=0.01))[0]:
+        answers.add(site.uploader.has_slow_ranges())
+    assert any(answers) == is_slow
+    assert not site.uploader.has_slow_ranges()
+
+
 @run_simulated
 async def test_preferred_hub_that_has_always_been_slow_is_avoided():
     site = ModelSite(1000, hub_count=3)

@@ -271,6 +271,29 @@ async def test_second_copy_replaces_downloads_in_the_window_and_hardly_lengthens
     assert 0.3 < sender.sent_bytes["peer"] / sender.sent_bytes.total() < 0.5
 
 
+@pytest.mark.parametrize("link_rate", [3e6, 8e6])
+@run_simulated
+async def test_small_ranges_fill_a_slow_link_and_leave_a_second_copy_its_share(link_rate):
+    sender = ModelSender(link_rate)
+    sender.start_controller(is_upload_slow=lambda: sender.upload_bytes > 0)
+    for index, site in enumerate(SITES[:8]):  # Equal ranges would all end at once, and empty the queue.
+        sender.start_clients([site], size=64_000 + 10_000 * index)
+    sender.start_second_copies(1, round_trip_seconds=0.01)
+    assert await sender.measure_rate(10, warm_up_seconds=20) > 0.95 * link_rate
+    assert 0.25 < sender.sent_bytes["peer"] / sender.sent_bytes.total() < 0.75
+
+
+@run_simulated
+async def test_slow_client_and_delayed_probes_do_not_make_a_fast_link_count_as_slow():
+    sender = ModelSender(HUB_RATE)
+    for peer in sender.start_controller(0.06):
+        peer.actual_seconds += 0.03
+    sender.start_clients(["slow"], size=200_000, max_rate=1e6, round_trip_seconds=0.06)
+    await asyncio.sleep(10)
+    sender.start_clients(SITES, round_trip_seconds=0.06)
+    assert await sender.measure_rate(1) > 0.9 * HUB_RATE
+
+
 @run_simulated
 async def test_stall_of_the_host_does_not_lower_the_rate_afterwards():
     sender = ModelSender(HUB_RATE)

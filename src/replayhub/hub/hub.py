@@ -165,6 +165,9 @@ class Hub(Node):
             self, self.author, self.replicas, self.sync, self.surveyor, self.catch_up, self.handle_get_status
         )
         self.scheduler = SendScheduler(count_upload_bytes=self.range_uploader.count_outstanding_bytes)
+        self._window_controller = WindowController(
+            self.scheduler, self.links.list_reachable, is_upload_slow=self.range_uploader.has_slow_ranges
+        )
         disk_runners = (self.durable_files.incoming_runner, self.database.runner)
         self.upload_requests = UploadRequests(
             environment, self.catalog, self.authenticator, self.uploads, self.scheduler, self.start_task, disk_runners
@@ -187,7 +190,7 @@ class Hub(Node):
             repeat_forever(self.report_copier.end_known_loss),
             repeat_forever(self.voter_changes.update_voters),
             self.scheduler.grant_turns(),
-            repeat_forever(WindowController(self.scheduler, self.links.list_reachable).adjust_window),
+            repeat_forever(self._window_controller.adjust_window),
             repeat_forever(self.readiness.complete_recovery),
             repeat_forever(self._detect_catalog_stall, STALL_CHECK_INTERVAL_SECONDS),
             repeat_forever(self.access.announce_start),

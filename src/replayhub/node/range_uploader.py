@@ -117,6 +117,10 @@ class RangeUploader:
     def count_outstanding_bytes(self) -> int:
         return self.driver.planner.links[Direction.UPLOAD].outstanding_bytes
 
+    def has_slow_ranges(self) -> bool:
+        link = self.driver.planner.links[Direction.UPLOAD]
+        return link.outstanding_bytes > 0 and link.delay_seconds > link.target_seconds / 2
+
     def list_suspects(self) -> list[str]:
         return self.driver.planner.list_suspects(Direction.UPLOAD)
 

@@ -6,13 +6,14 @@ so it always holds a round trip at the highest rate that the link has recently d
 """
 
 import asyncio
+import math
 from collections import defaultdict, deque
 from collections.abc import Callable
 
 from replayhub.concurrency import gather_all, get_time
 from replayhub.node.links import HubLink, call_each
 from replayhub.transport.messages.sync import Ping
-from replayhub.transport.send_scheduler import MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, SendScheduler
+from replayhub.transport.send_scheduler import MAX_WINDOW_BYTES, MIN_WINDOW_BYTES, SLOW_LINK_WINDOW_BYTES, SendScheduler
 
 PROBE_INTERVAL_SECONDS = 0.06
 PROBE_TIMEOUT_SECONDS = 0.5
@@ -32,6 +33,7 @@ RELAY_QUEUE_SECONDS = 0.12
 LONG_QUEUE_SECONDS = 0.1  # Beyond the smallest window's queue, it shows that the link has become slower.
 MAX_STALL_SECONDS = 1.5  # A shorter delay may be a stall of this host, so the measured rates still count.
 MIN_SLOWDOWN_FACTOR = 3  # After a smaller fall of the rate, the old samples are left to expire.
+SLOW_LINK_SECONDS = 30.0  # For how long SLOW_LINK_WINDOW_BYTES applies after a slow upload.
 INCREASE_FACTOR = 1.4  # With no delay. It falls to 1 at the target.
 DECREASE_FACTOR = 0.88
 
@@ -42,6 +44,7 @@ class WindowController:
         scheduler: SendScheduler,
         list_peers: Callable[[], list[HubLink]],
         min_queue_seconds: float = MIN_QUEUE_SECONDS,
+        is_upload_slow: Callable[[], bool] = lambda: False,
     ) -> None:
         self._scheduler = scheduler
         self._list_peers = list_peers
@@ -49,6 +52,9 @@ class WindowController:
         self._round_trips: dict[str, deque[float]] = defaultdict(lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
         self._deliveries: deque[tuple[float, float]] = deque(maxlen=AVERAGED_INTERVAL_COUNT)  # Bytes and seconds.
         self._rates: deque[float] = deque(maxlen=RATE_SAMPLE_COUNT)
+        self._is_upload_slow = is_upload_slow
+        self._slow_upload_time = -math.inf
+        self._rate_window_bytes = 0.0  # The smallest window that the highest recent rate allows.
         self._last_delay_seconds = 0.0
         self._long_queue_seconds = 0.0  # For how long each condition has held. Idle time does not count.
         self._slow_seconds = 0.0
@@ -56,7 +62,9 @@ class WindowController:
     async def adjust_window(self) -> None:
         """Wait until responses have a backlog, measure one interval, and set the window of the next."""
         scheduler = self._scheduler
-        await scheduler.wait_for_backlog(min(scheduler.window_bytes, 2 * MIN_WINDOW_BYTES))
+        await scheduler.wait_for_backlog(
+            lambda: min(scheduler.window_bytes, 2 * min(MIN_WINDOW_BYTES, self._get_min_window_bytes()))
+        )
         start_time, start_bytes, blocked_count = get_time(), scheduler.delivered_bytes, scheduler.blocked_count
         delay_seconds = await self._measure_queue_delay()
         await asyncio.sleep(start_time + PROBE_INTERVAL_SECONDS - get_time())
@@ -92,8 +100,18 @@ class WindowController:
         max_rate = max(self._rates)
         full_rate = FULL_RATE_FRACTION * max_rate * (1 - scheduler.get_upload_fraction())  # `rate` excludes uploads.
         slack_seconds = FOREIGN_DELAY_SECONDS if rate < full_rate else 0.0
-        min_bytes = max_rate * (round_trip_seconds + max(self._min_queue_seconds, slack_seconds))
-        scheduler.window_bytes = min(MAX_WINDOW_BYTES, max(MIN_WINDOW_BYTES, min_bytes, window_bytes))
+        self._rate_window_bytes = max_rate * (round_trip_seconds + max(self._min_queue_seconds, slack_seconds))
+        scheduler.window_bytes = min(MAX_WINDOW_BYTES, max(self._get_min_window_bytes(), window_bytes))
+
+    def _get_min_window_bytes(self) -> float:
+        """MIN_WINDOW_BYTES overflows a slow link's buffer, and the packet loss starves second copies.
+
+        A low rate alone does not show a slow link, because the clients may be slow (journal/overload.md).
+        """
+        if self._is_upload_slow():
+            self._slow_upload_time = get_time()
+        is_link_slow = get_time() < self._slow_upload_time + SLOW_LINK_SECONDS
+        return max(self._rate_window_bytes, SLOW_LINK_WINDOW_BYTES if is_link_slow else MIN_WINDOW_BYTES)
 
     async def _measure_queue_delay(self) -> float:
         delays = await gather_all(*map(self._measure_delay, self._list_peers()[:PROBED_PEER_COUNT]))

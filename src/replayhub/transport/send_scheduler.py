@@ -17,7 +17,7 @@ from replayhub.concurrency import Signal, get_time
 from replayhub.errors import BusyError
 from replayhub.store.volume import Chunk
 from replayhub.transfer.events import Priority
-from replayhub.transfer.flow_control import LONG_RANGE_BYTES, RANGE_BYTES, REFUSAL_SECONDS
+from replayhub.transfer.flow_control import BLOCK_BYTES, LONG_RANGE_BYTES, RANGE_BYTES, REFUSAL_SECONDS
 from replayhub.transport.service import Principal, ReadRequest, SegmentSource
 from replayhub.transport.upload_pause import UploadPause
 
@@ -33,6 +33,7 @@ WEIGHTS = {
 RELAY_FILL_WEIGHT = 32
 TURN_BYTES = RANGE_BYTES
 MIN_WINDOW_BYTES = RANGE_BYTES
+SLOW_LINK_WINDOW_BYTES = 2 * BLOCK_BYTES  # The minimum instead while second copies are slow: 20 ms at 50 Mbit/s.
 INITIAL_WINDOW_BYTES = 16 * RANGE_BYTES  # 80 ms at 3.4 Gbit/s.
 MAX_WINDOW_BYTES = 128 * RANGE_BYTES
 # A client fills at most this part of the window, so a slow one leaves room. Beyond it, it yields to every other.
@@ -193,9 +194,11 @@ class SendScheduler:
         upload_bytes = self.get_upload_fraction() * self.window_bytes
         return upload_bytes + sum(min(limit_bytes, byte_count) for byte_count in self._charged_bytes.values())
 
-    async def wait_for_backlog(self, byte_count: float) -> None:
+    async def wait_for_backlog(self, get_min_bytes: Callable[[], float]) -> None:
         await self._granted.wait_until(
-            lambda: self._charged_bytes.total() >= byte_count and self.measure_backlog() >= byte_count
+            lambda: (
+                self._charged_bytes.total() >= (min_bytes := get_min_bytes()) and self.measure_backlog() >= min_bytes
+            )
         )
 
     async def grant_turns(self) -> NoReturn:
@@ -212,7 +215,8 @@ class SendScheduler:
         if (seconds := self._send_time - get_time()) > 0:
             return max(seconds, POLL_SECONDS / 4)
         # A poll costs a system call for each response, so it waits until the upper bound could make a difference.
-        is_poll_due = self._charged_bytes.total() >= self._get_client_limit() or len(self._charged) > MAX_UNPOLLED_COUNT
+        poll_bytes = min(self._get_client_limit(), self.window_bytes * (1 - self.get_upload_fraction()))
+        is_poll_due = self._charged_bytes.total() >= poll_bytes or len(self._charged) > MAX_UNPOLLED_COUNT
         if is_poll_due and self.measure_backlog() >= self.window_bytes:
             self.blocked_count += 1
             return POLL_SECONDS
