@@ -10,7 +10,7 @@ saturated cores. None lost a segment, delivered one twice as unseen, or showed a
 | With two of six hubs down, two hubs that had lost data in turn restarted together. Neither listed, and no site could start, until an absent hub returned. | The checker | Fixed. |
 | Each restart of `replayhub up` marked the backlog as `redelivered`: the hubs stopped with the sites, so they got no seal, and the local one was deleted. | Reading | Fixed: sites stop first. |
 | A waiting pull raised `NotFoundError` if the site made two unproven starts in a row. | Reading | Fixed: the client reopens again. |
-| A process whose open was never answered fences its successor after the site's restart or rebuild. | Random faults; the rebuild by reading | Open (HA6). It has no ticket, so nothing orders it. |
+| A process whose open was never answered fences its successor after the site's restart or rebuild. | Random faults; the rebuild by reading | [Fixed](pending-opens.md), except after some disk losses (HA6). |
 | After a lost open, a load by the replaced process fences its successor. | Reading | Open (SI5). |
 | A close with `auto_commit` before the site's start commits nothing, so a successor gets that process's publications. | Reading | Open (HI3). To wait would fail publishers at an offline site. |
 | A site that reboots, and restarts again before it has read a majority, loses its seal. | Random faults | Documented. Only the previous process's seal counts (`seal_process`). |

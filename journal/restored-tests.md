@@ -140,7 +140,7 @@ A model that wrote none of those changes compared `tests/` with 20309d2, and ran
 
 | Relaxation | Outcome |
 |---|---|
-| Three fencing tests got a call of the successor, and HA6 lost its row. | All three fail without that call. If both opens were pending, the older process even fences the newer. **HA6** is open again. A fix needs an order of pending opens that outlasts a restart, but not a restore. |
+| Three fencing tests got a call of the successor, and HA6 lost its row. | All three fail without that call. If both opens were pending, the older process even fences the newer. HA6 was opened again. [Stored pending opens](pending-opens.md) pass them in their original order. |
 | X1 had no test, as the simulator cannot copy a process. | A paused site and its clone have the same effect. The expected failure is back. |
 | EH6 no longer said that a rebuilt site waits while one of three hubs is down and another has restarted. | It still waits. The row says so, and has a test. |
 | K35 no longer named the limit of 1,000 removals. | The agent stays removed, but its process loses its fence. The row says so, and has a test. |

@@ -17,7 +17,7 @@ site takes nothing that it would have to merge.
 | SE1: a crash between an epoch's proposal and its use | Store the epoch first: two copies of a disk can claim one number. Name the process in the highest epoch only: a delayed proposal can hide another copy's equal number. Reserve, store, then use: two syncs. | Each epoch names its process, and those of the disk's own processes count as known. The model's variant `own_epochs` raises a false flag without this. Its variant `seal_process` delivers twice as unseen unless the seal is of the previous process. |
 | A ticket's form | One integer overflows; a pair fits no query string. | 32 hex digits, which compare as text. |
 | Does a resumed process get a new ticket? | That would be simpler, but a replaced process that resumes first would fence its successor. | It keeps its ticket, as in the model. A load takes a new one. |
-| Who holds a pending open? | Only the client: an older process that calls later fences a newer one. The disk: a restored backup repeats old opens, as in HA6. | The site's memory, in order. After a restart, the process's next call opens. |
+| Who holds a pending open? | Only the client: an older process that calls later fences a newer one. The disk: a restored backup repeats old opens, as in HA6. | At first the site's memory, in order, so a restart dropped it. Now [the disk, with evidence of its age](pending-opens.md). |
 | Which removal does a checkpoint precede? | Lists of creation IDs and aliases missed cases (HA3). | The checkpoint has its ticket. |
 | Who gets a report? | Only a majority: the other hubs' status and retention need it too. | A majority, of which each hub forwards to at most one other. After 1 s the site sends it to those that did not answer. |
 
@@ -69,7 +69,7 @@ All ran on five saturated cores, so times are upper bounds from single runs.
 |---|---|
 | Those of ES5, MH2 to MH4, MH6, JS5, HA3, LS2, K15, HO1, SE1 and X1 | They pass, in `tests/safety` and `tests/simulation`. |
 | A replaced process loads or rejects at a rolled-back site, and the recovery undoes it (`test_fenced_agents`, `test_reused_agent_names`, `test_site_rebuild`, `test_unchecked_rejections`) | The call itself must raise `AgentFencedError`. The final assertions are unchanged. |
-| An open fences although the site restarts before its start (three tests) | The successor makes one call first, because the restart drops its pending open. Without that call they fail, so HA6 stays open. |
+| An open fences although the site restarts before its start (three tests) | For a time the successor made one call first. They have their [original order](pending-opens.md) again. |
 | Loads, rewinds and commits succeed before the start (`test_session_reopening`, `test_unchecked_site`) | They wait or raise, while `publish` and `pull` work. The same segments must be delivered afterwards. |
 | `test_offline_load_outlasts_a_crash_at_the_end_of_the_recovery` | `test_load_at_a_rolled_back_site_outlasts_a_crash` and `test_adopted_commit_outlasts_a_crash_at_the_end_of_the_recovery` |
 | `test_restore_keeps_an_agent_that_a_rebuilt_site_never_knew` | Q4 drops that cursor: `test_agent_that_only_a_backup_knows_skips_nothing_after_its_restore`. |

@@ -24,5 +24,5 @@ Both leave a disk with the unreported session S, and a report that names T. R17 
 the second. Only clocks differ, and they order nothing (R3). An open that waits for a hub would
 [stop offline publications](si5-fenced-process-takes-over.md).
 
-[Tickets and majority starts](../tickets.md) replaced the code described here in 0.3.0. **The symptom remains** with another cause:
-pending opens are only in the site's memory, so after a restart they take effect in the order of their processes' next calls.
+[Tickets and majority starts](../tickets.md) replaced the code described here in 0.3.0. [Pending opens](../pending-opens.md)
+tells these two apart by shared memory, and lists what remains.

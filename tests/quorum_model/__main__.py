@@ -20,7 +20,7 @@ def search_design(seed_count):
         yield f"Q9, {hub_count} hubs, {restart_count} restarts, {state_count:,} states", failure
     for hub_count in 2, 3, 4, 5, 6, 24:
         count = seed_count if hub_count <= 6 else max(1, seed_count // 20)
-        yield f"Q1 to Q7, {hub_count} hubs, {count:,} seeds", search_system([hub_count], count)[1]
+        yield f"Q1 to Q7 and Q10, {hub_count} hubs, {count:,} seeds", search_system([hub_count], count)[1]
     installed_count, failure = search_voters(30 * seed_count)
     yield f"Q8, {30 * seed_count:,} seeds, {installed_count:,} voter changes", failure
 

@@ -43,6 +43,8 @@ FIRST_SEEDS = {
     "window_starting_hub": 17,
     "window_small_network": 90,
     "window_two_hubs": 80,
+    "open_period": 46,
+    "window_returned_host": 785,
     "joint_quorums": 6,
     "transfer": 2665,
     "successors": 9351,

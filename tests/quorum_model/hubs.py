@@ -8,7 +8,6 @@ from tests.quorum_model.rules import (
     EMPTY,
     READY,
     VARIANTS,
-    WINDOWS,
     get_quorum_size,
     is_read_complete,
 )
@@ -43,7 +42,7 @@ class HubModel:
         if node in self.hubs:
             return {"records": frozenset(), **{site.name: Report() for site in self.sites}}
         sets = dict.fromkeys(("records", "handed", "outbox", "known_epochs"), frozenset())
-        return sets | {"report": Report(), "is_presuming": False, "batch_id": None, "processes": ()}
+        return sets | {"report": Report(), "is_presuming": False, "batch_id": None, "processes": (), "pending": ()}
 
     def has_rule(self, rule):
         return self.variant != rule
@@ -62,7 +61,7 @@ class HubModel:
     def record_window(self, name):
         self.counts[name] += 1
         if self.variant == name:
-            raise ViolationError(f"window: {WINDOWS[name][0]}")
+            raise ViolationError(f"window: {VARIANTS[name][0]}")
 
     def can_reach(self, source, target):
         return source.process and target.process and source.side == target.side

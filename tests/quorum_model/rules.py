@@ -61,7 +61,18 @@ WINDOWS = {
     "window_small_network": ("With 2 or 3 hubs, a start misses an epoch or a confirmed record", "window"),
     "window_two_hubs": ("With 2 hubs, a lost epoch lets an old seal prove a rolled-back disk", "window"),
 }
-VARIANTS = SYSTEM_RULES | ALTERNATIVES | WINDOWS
+OPEN_VARIANTS = {
+    "stored_opens": ("Q10: pending opens are stored on the disk", "fencing"),
+    "restored_opens": ("Q10: a start applies no open that another start can have followed", "owner"),
+    "open_period": ("Q10: shared memory shows that no start has followed an open", "fencing"),
+    "open_bound": ("Q10: any other stored open fences the tickets up to its disk's epoch", "fencing"),
+    "open_order": ("Q10: it also fences the earlier stored opens", "fencing"),
+    "reported_opens": ("Q10: a pending open that the report names is not repeated", "fencing"),
+    "direct_opens": ("Q10: an open that was pending elsewhere precedes those that this process received", "fencing"),
+    "window_pending_open": ("After a disk loss, a pending open takes effect at its process's next call", "window"),
+    "window_returned_host": ("A site returns to its former host and disk, which apply a replaced open", "window"),
+}
+VARIANTS = SYSTEM_RULES | ALTERNATIVES | WINDOWS | OPEN_VARIANTS
 HUB_COUNTS = {"small_network": [3], "seal_complete_read": [2], "window_small_network": [3], "window_two_hubs": [2]}
 
 

@@ -72,6 +72,7 @@ class SiteModel(HubModel):
         site.used_epochs.add(epoch)
         self.write_report(site)
         self.log_event("proven" if is_proven else "unproven", f"start of {site.name}, epoch {epoch[2]}")
+        self.apply_pending_opens(site)
         if self.variant == "batch_id_proof":
             site.variant_state = is_complete and is_latest and not was_presuming
         elif self.variant == "absent_streams" and not is_proven:
@@ -173,8 +174,11 @@ class SiteModel(HubModel):
     def import_cursor(self, site, cursor):
         return cursor if self.has_rule("unknown_dots") else cursor & site.disk["records"]
 
-    def open_agent(self, site, kind):
-        """`kind` is "open", "load" (of any earlier checkpoint), "rewind" or "remove". All are local (Q4)."""
+    def open_agent(self, site, kind, open_id=None, ticket=None):
+        """`kind` is "open", "load" (of any earlier checkpoint), "rewind" or "remove". All are local (Q4).
+
+        The repetition of an open that a start has applied has its `open_id` and `ticket`.
+        """
         self.check_accepting(site)
         if not self.has_rule("local_opens") and len(self.list_reachable_hubs(site)) <= len(self.hubs) // 2:
             raise AbortedError
@@ -191,8 +195,10 @@ class SiteModel(HubModel):
         elif kind == "remove":
             site.rejection_ids.clear()
             self.write_report(site, rejected=frozenset())
-        site.open_ids.append(open_id := self.record_operation(site, cursor=self.import_cursor(site, cursor)))
-        self.write_report(site, ticket=(ticket := site.disk["report"].version))
+        if open_id is None:
+            site.open_ids.append(open_id := self.record_operation(site, cursor=self.import_cursor(site, cursor)))
+            self.write_report(site, ticket=(ticket := site.disk["report"].version), owner=None)
+            self.record_direct_open(site, open_id)  # Each load of the model is by a new process.
         self.set_committed_model(site, learned)
         site.variant_state, site.disk["batch_id"] = None, open_id
         self.log_event(kind, f"by process {open_id} at {site.name}, ticket {ticket[:2]}")
@@ -201,19 +207,26 @@ class SiteModel(HubModel):
             learner = Learner(open_id, ticket, site.process, cursor, learned, (cursor, learned), delivered, open_id)
             site.learners = [*site.learners[-2:], learner]
 
+    def list_later_ids(self, site, open_id):
+        return {key for key in site.open_ids if key > open_id}
+
+    def check_served(self, site, open_id):
+        if later_ids := self.list_later_ids(site, open_id):
+            self.trace.append(f"replaced process {open_id} is served at {site.name}")
+            exempt_ids = site.lost_ids | (site.unordered_ids - site.operation_ids)
+            self.require(later_ids <= exempt_ids, "fencing: a replaced process is served", site)
+            self.record_window("window_fence")
+
     def select_learner(self, site):
         """Q5: return a process whose request the site accepts. Replaced processes keep trying."""
         self.check_accepting(site)
         learner = self.select_item([*site.learners, *site.learners[-1:]] if self.is_faulty else site.learners[-1:])
-        report, later_ids = site.disk["report"], {key for key in site.open_ids if key > learner.open_id}
+        report, later_ids = site.disk["report"], self.list_later_ids(site, learner.open_id)
         is_unknown = learner.ticket > report.ticket and not self.has_rule("ticket_restoration")
         if (learner.ticket < report.ticket and self.has_rule("fencing")) or is_unknown:
             self.require(later_ids, "owner: the latest process is fenced", site)
             raise AbortedError
-        if later_ids:
-            self.trace.append(f"replaced process {learner.open_id} is served at {site.name}")
-            self.require(later_ids <= site.lost_ids, "fencing: a replaced process is served", site)
-            self.record_window("window_fence")
+        self.check_served(site, learner.open_id)
         if learner.site_process != site.process:
             self.log_event("resume", f"by process {learner.open_id} at {site.name}")
             if site.variant_state and learner.batch_id == site.disk["batch_id"]:
@@ -222,7 +235,7 @@ class SiteModel(HubModel):
             learner.delivered = self.import_cursor(site, learner.cursor)
             if not self.has_rule("cursor_restoration"):
                 cursor = learner.delivered = report.cursor
-            self.record_operation(site, learner.open_id, ticket=learner.ticket, cursor=cursor)
+            self.record_operation(site, learner.open_id, ticket=learner.ticket, cursor=cursor, owner=None)
             self.set_committed_model(site, learner.committed[1])
             if site.reset_id in site.lost_ids:  # The process has restored the cursor, so the window is closed.
                 self.record_operation(site, site.reset_id)

@@ -34,7 +34,15 @@ class Report(NamedTuple):
     cursor: frozenset = frozenset()
     rejected: frozenset = frozenset()
     discarded: frozenset = frozenset()
+    owner: tuple | None = None  # The session of `ticket` and the ID of its open, if a start applied that open.
+    pending_ids: frozenset = frozenset()  # Q10: the pending opens that have been applied or replaced.
     operation_ids: frozenset = frozenset()  # The operations that this state includes. Only the checker reads them.
+
+
+class PendingOpen(NamedTuple):
+    open_id: int
+    period: int  # Shared memory has this value until the next start on the host.
+    epoch: int  # Of the disk.
 
 
 def select_latest(*reports):
@@ -62,6 +70,11 @@ class Site(Node):
     memory_seals: dict = field(default_factory=dict)  # By host. A rollback of the disk does not change them.
     initial_seal: tuple | None = None  # The one that proves the disk as this process found it.
     is_intact: bool = False  # Shared memory had that seal.
+    memory_periods: dict = field(default_factory=dict)  # By host, like `memory_seals`.
+    period: int = 0
+    initial_epoch: int = 0
+    direct_id: int | None = None  # The latest plain open or removal that this process received as a first request.
+    waiting_ids: list = field(default_factory=list)  # The processes that have yet to repeat their pending open.
     learners: list = field(default_factory=list)
     checkpoints: list = field(default_factory=list)
     variant_state: object = None  # What a rejected alternative remembers from the start.
@@ -70,6 +83,10 @@ class Site(Node):
     confirmed_ids: set = field(default_factory=set)
     lost_ids: set = field(default_factory=set)  # Unconfirmed operations that a disk loss has removed.
     open_ids: list = field(default_factory=list)  # Opens, loads and removals.
+    deferred_hosts: dict = field(default_factory=dict)  # The host of each pending open.
+    stale_periods: dict = field(default_factory=dict)  # Of the pending opens on a disk that lacks a used epoch.
+    unordered_ids: set = field(default_factory=set)  # Those that lost their period, and those before a disk loss.
+    moved_ids: set = field(default_factory=set)  # The pending opens that precede a start on another host.
     reset_id: int | None = None  # The latest operation that removed segments from `committed_model`.
     committed_model: frozenset = frozenset()
     rejection_ids: dict = field(default_factory=dict)

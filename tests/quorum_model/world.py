@@ -3,12 +3,12 @@
 import contextlib
 from collections import Counter
 
+from tests.quorum_model.opens import OpenModel
 from tests.quorum_model.rules import CLEAN_STOP, CRASH, EMPTY, POWER_LOSS, READY, ROLLED_BACK, STARTING, VARIANTS
-from tests.quorum_model.sites import SiteModel
 from tests.quorum_model.state import AbortedError, ViolationError, list_segments, select_values
 
 
-class World(SiteModel):
+class World(OpenModel):
     # Faults and the scheduler.
 
     def stop_node(self, node, kind=CRASH):
@@ -18,6 +18,7 @@ class World(SiteModel):
                     hub.disk["records"] |= {("seal", node.name, self.create_seal(node))}
             if kind != CRASH:  # The host reboots.
                 node.memory_seals.pop(node.host, None)
+                node.memory_periods.pop(node.host, None)
         node.process = None
         self.log_event(kind, node.name)
 
@@ -28,6 +29,7 @@ class World(SiteModel):
             node.has_loss = True
             if node in self.sites:
                 node.lost_ids = node.operation_ids - node.confirmed_ids - node.disk["report"].operation_ids
+                node.unordered_ids |= node.deferred_hosts.keys()
         node.state = node.state if fault == STARTING and node.state != READY else fault
         node.process, node.synced_hubs, node.required_prunes = next(self.ids), set(), set(self.confirmed_prunes)
         self.log_event(f"start ({fault})", node.name)
@@ -57,6 +59,23 @@ class World(SiteModel):
         self.start_node(site, self.random.choice((STARTING, STARTING, ROLLED_BACK, ROLLED_BACK, EMPTY)))
         if self.random.random() < 0.3:  # The snapshot has this process, but not its epoch.
             self.take_snapshot(site)
+
+    def run_pending_opens(self, site):
+        """Processes open between restarts that precede the site's start. Later, some of them make a call."""
+        for _ in range(self.random.randint(1, 3)):
+            self.restart_site(site)
+            for _ in range(self.random.randrange(3)):
+                self.try_action(self.defer_open, site)
+            if self.random.random() < 0.4:
+                self.take_snapshot(site)
+        if self.random.random() < 0.2:  # The site runs on the other host, and returns to a snapshot on this one.
+            for fault in EMPTY, ROLLED_BACK:
+                self.stop_node(site)
+                site.host = 1 - site.host
+                self.start_node(site, fault)
+                self.run_agent_steps(site)
+        for _ in range(4):
+            self.run_step(self.random.choice((self.repeat_open, self.commit_cursor, self.start_confirmation)), site)
 
     def take_snapshot(self, node):
         node.snapshots = [*node.snapshots[-1:], dict(node.disk)]
@@ -201,6 +220,8 @@ class World(SiteModel):
             self.take_snapshot: 1,
             lambda _: self.partition_randomly(): 1,
         }
+        if self.has_pending_opens:
+            actions |= {self.defer_open: 1, self.repeat_open: 1, self.run_pending_opens: 1}
         weights = [weight * self.random.choice((0.1, 0.5, 1, 1, 3)) for weight in actions.values()]
         for action in self.random.choices(list(actions), weights, k=step_count):
             self.run_step(action, self.sites[self.random.random() < 0.1])

@@ -59,7 +59,6 @@ def test_open_before_the_start_fences_although_the_site_restarts(world):
     world.site.crash()
     world.site.start()
     world.advance_time(40)
-    successor.commit()  # The restart has dropped its pending open.
     with pytest.raises(AgentFencedError):
         fenced_agent.commit()
     successor.commit()
@@ -97,7 +96,6 @@ def open_at_rolled_back_site_and_restart(world):
     world.site.crash()
     world.site.start()
     world.advance_time(40)
-    successor.commit()  # The restart has dropped its pending open.
     return successor
 
 

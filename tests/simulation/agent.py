@@ -4,7 +4,14 @@ import asyncio
 import contextlib
 
 from replayhub.client.session import ClientSession
-from replayhub.errors import AgentFencedError, NotFoundError, SegmentPrunedError, UnavailableError, UnreachableError
+from replayhub.errors import (
+    AgentFencedError,
+    NotFoundError,
+    SegmentPrunedError,
+    SiteStartingError,
+    UnavailableError,
+    UnreachableError,
+)
 from replayhub.segment.encoding import encode_segment
 from replayhub.transport.messages.agent import Commit, CreateCheckpoint, GetDiskGeneration
 from replayhub.transport.messages.base import Upload
@@ -163,7 +170,11 @@ class SimulatedAgent:
         if request := self._session.pending_open:
             self._unproven_count = self._oracle.unproven_counts[self.site.name]
             request.disk_generation = await self._channel.call(GetDiskGeneration(), 2.0)
-            self._session.complete_open(request, await self._send_request(request))
+            try:
+                self._session.complete_open(request, await self._send_request(request))
+            except SiteStartingError:
+                request.was_pending = True
+                raise
 
     async def _call(self, create_request):
         """The asynchronous equivalent of `SessionChannel.call`."""

@@ -38,6 +38,10 @@ class SimulatedSigner:
 class SimulatedMemory:
     data = b""
 
+    @property
+    def has_seal(self):
+        return self.data.startswith(b"[[")
+
     def read_bytes(self):
         return self.data
 

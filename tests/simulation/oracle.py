@@ -100,7 +100,7 @@ class Oracle:
     def attach_node(self, machine, node):
         checked_state, required_ids = None, set(self.confirmed_pruned_ids)
         removals = []  # The requests in progress. A refused one creates no record, so it gives no consent.
-        may_lack_seal = machine.disk_loss_count or not machine.memory.read_bytes()
+        may_lack_seal = machine.disk_loss_count or not machine.memory.has_seal
         if not machine.is_hub and machine.disk_loss_count != self._disk_loss_counts[node.name]:
             self._disk_loss_counts[node.name] = machine.disk_loss_count
             self._record_site_loss(node.name)

@@ -71,7 +71,11 @@ class SessionChannel:
     def _send_open(self, request: OpenAgent) -> OpenedCheckpoint:
         channel, timeout_seconds = self.connection.channel, clamp_socket_timeout(self.connection.timeout_seconds)
         request.disk_generation = channel.call(GetDiskGeneration(), timeout_seconds)
-        return channel.call(self.session.add_evidence(request), timeout_seconds)
+        try:
+            return channel.call(self.session.add_evidence(request), timeout_seconds)
+        except SiteStartingError:
+            request.was_pending = True
+            raise
 
     def call(self, create_request: Callable[[], SessionRequest[R]]) -> R:
         with self.hold_session():

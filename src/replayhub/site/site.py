@@ -22,6 +22,7 @@ from replayhub.site.agents.agent_status import MAX_SAMPLE_SIZE, count_backlog, c
 from replayhub.site.agents.agent_tokens import AgentTokens
 from replayhub.site.agents.cursors import Cursor, CursorStore
 from replayhub.site.agents.own_segments import OwnSegments
+from replayhub.site.agents.pending_opens import PendingOpenStore
 from replayhub.site.agents.sessions import Sessions
 from replayhub.site.catalog.imported_adds import ImportedAdds
 from replayhub.site.catalog.lost_segments import LostSegments
@@ -47,6 +48,7 @@ from replayhub.site.outbox.unchecked_publications import UncheckedPublications
 from replayhub.site.outbox.upload_policy import Egress
 from replayhub.site.outbox.uploader import ARRIVAL_CONCURRENCY, RETRY_CONCURRENCY, UPLOAD_CONCURRENCY, Uploader
 from replayhub.site.recovery.procedure import SiteRecovery
+from replayhub.site.recovery.seal import Seal
 from replayhub.site.relay.announcer import RelayAnnouncer
 from replayhub.site.relay.discovery import RelayDiscovery
 from replayhub.site.relay.service import RelayService
@@ -112,7 +114,11 @@ class Site(Node):
         own_segments = OwnSegments(
             self.name, self.catalog, self.cursors, functools.partial(rows.find_published, self.database)
         )
-        self.sessions = Sessions(self, self.cursors, own_segments, index, self.epochs.create_ticket, options.network_id)
+        seal = Seal(environment.seal_file, self.disk)
+        opens = PendingOpenStore(self.database, self.epochs.initial_ticket_bound, lambda: seal.period_id)
+        self.sessions = Sessions(
+            self, self.cursors, own_segments, index, opens, self.epochs.create_ticket, options.network_id
+        )
         self._needs = needs = AgentDemand(self.catalog, self.cursors.by_agent, own_segments)
         self.prefetcher = prefetch.Prefetcher(
             self, self.cursors, needs, self.mirror, self.outbox, options.prefetch_tasks
@@ -136,6 +142,7 @@ class Site(Node):
         self.recovery = SiteRecovery(
             self,
             self.epochs,
+            seal,
             self.cursors,
             self.mirror,
             self.discarder,

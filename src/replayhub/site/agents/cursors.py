@@ -12,7 +12,12 @@ from replayhub.catalog.dot_sets import DotSet
 from replayhub.catalog.records import Add
 from replayhub.concurrency import KeyedLock
 from replayhub.errors import AgentFencedError
-from replayhub.transport.messages.replication import SHORT_SESSION_ID_LENGTH, AgentTickets, format_ticket
+from replayhub.transport.messages.replication import (
+    MAX_RETIRED_OPEN_COUNT,
+    SHORT_SESSION_ID_LENGTH,
+    AgentTickets,
+    format_ticket,
+)
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS cursors (
@@ -23,7 +28,7 @@ CREATE TABLE IF NOT EXISTS removed_agents (agent TEXT PRIMARY KEY, handed BLOB N
 PRESUMPTION_KEY = "is_presuming"
 KNOWN_NAMES_KEY = "known_agent_names"
 REMOVED_IDS_KEY_PREFIX = "removed_ids/"  # Only releases before 0.3.0 write these values. The agent name follows it.
-MAX_FENCED_SESSION_COUNT = 16  # Of one agent.
+MAX_FENCED_SESSION_COUNT = MAX_RETIRED_OPEN_COUNT  # Of one agent.
 FIRST_TICKET = format_ticket(0, 0)
 
 
@@ -60,11 +65,20 @@ class Cursor:
     tickets: AgentTickets = field(default_factory=AgentTickets)
     implies_publications: bool = False  # It was stored before 0.3.0, and `OwnSegments` has yet to convert it.
 
-    def with_tickets(self, **changes: str | None) -> "Cursor":
+    def with_tickets(self, **changes: str | tuple[str, ...] | None) -> "Cursor":
         return replace(self, tickets=msgspec.structs.replace(self.tickets, **changes))
 
     def has_fenced(self, session_id: str) -> bool:
-        return shorten_session_id(session_id) in self.fenced_session_ids
+        is_replaced = self.has_retired(session_id) and not self.is_owned_by(session_id)
+        return is_replaced or shorten_session_id(session_id) in self.fenced_session_ids
+
+    def has_retired(self, session_id: str) -> bool:
+        return shorten_session_id(session_id) in self.tickets.retired_ids
+
+    def with_retired(self, session_ids: list[str]) -> "Cursor":
+        """Q10: record that the pending opens of `session_ids`, oldest first, are applied or replaced."""
+        retired_ids = dict.fromkeys([*self.tickets.retired_ids, *map(shorten_session_id, session_ids)])
+        return self.with_tickets(retired_ids=tuple(retired_ids)[-MAX_RETIRED_OPEN_COUNT:])
 
     def is_owned_by(self, session_id: str) -> bool:
         return shorten_session_id(session_id) == self.tickets.session_id

@@ -1,4 +1,4 @@
-"""Opening, fencing, checkpoints and commits of agents (R15, Q5)."""
+"""Opening, fencing, checkpoints and commits of agents (R15, Q5, Q10)."""
 
 import base64
 import contextlib
@@ -21,9 +21,10 @@ from replayhub.errors import (
     UnavailableError,
 )
 from replayhub.node.base import Node
-from replayhub.site.agents.cursors import FIRST_TICKET, MAX_FENCED_SESSION_COUNT, Cursor, CursorStore, Session
+from replayhub.site.agents.cursors import FIRST_TICKET, Cursor, CursorStore, Session
 from replayhub.site.agents.initial_segments import select_skipped
 from replayhub.site.agents.own_segments import OwnSegments
+from replayhub.site.agents.pending_opens import PendingOpen, PendingOpenStore
 from replayhub.site.agents.rejections import (
     drop_pruned_rejections,
     find_rejected_positions,
@@ -67,6 +68,7 @@ class Sessions:
         cursors: CursorStore,
         own_segments: OwnSegments,
         index: GroupIndex,
+        pending_opens: PendingOpenStore,
         create_ticket: Callable[[], str],
         network_id: str,
     ) -> None:
@@ -77,7 +79,9 @@ class Sessions:
         self._index = index
         self._create_ticket = create_ticket
         self._network_id = network_id
-        self._pending_opens: dict[str, dict[str, tuple[Principal, OpenAgent]]] = {}  # By agent and session ID.
+        self._pending_opens = pending_opens
+        # By agent: the latest open whose first request came to this process. It is empty after a removal.
+        self._direct_session_ids: dict[str, str] = {}
         self._reserved_names: set[str] = set()
         self._latest_opens: dict[str, tuple[str, Checkpoint | None]] = {}  # Each agent's session ID and checkpoint.
 
@@ -104,47 +108,80 @@ class Sessions:
 
     async def handle_open(self, principal: Principal, request: OpenAgent) -> OpenedCheckpoint:
         if request.disk_generation not in {None, self._node.disk.generation}:
-            self._node.check_ready()
-            raise UnavailableError(f"{self._node.name} was rebuilt after disk_generation was read. Read it again.")
+            reason = self._node.get_not_ready_reason() or "was rebuilt after disk_generation was read. Read it again"
+            raise UnavailableError(f"{self._node.name} {reason}.")  # SiteStartingError would mean that it is pending.
         async with self._cursors.locks.hold(request.agent):
             try:
                 self._node.check_ready()
             except SiteStartingError:
-                self._defer_open(principal, request)
+                await self._defer_open(principal, request)
                 raise
+            self._check_not_displaced(request)
             cursor = await self._apply_open(request)
             checkpoint = self._export_checkpoint(request.agent, cursor.committed)
         disk = self._node.disk.get_version()
         return OpenedCheckpoint(**structs.asdict(checkpoint), disk=disk, ticket=cursor.tickets.owner or FIRST_TICKET)
 
-    def _defer_open(self, principal: Principal, request: OpenAgent) -> None:
-        """Q3: keep the order of plain opens. It is not stored, because a restored disk would repeat them."""
-        is_plain = request == OpenAgent(
-            request.agent, request.session, request.start, disk_generation=request.disk_generation
-        )
-        if is_plain and (request.agent in self._pending_opens or len(self._pending_opens) < MAX_AGENT_COUNT):
-            opens = self._pending_opens.setdefault(request.agent, {})
-            opens.setdefault(request.session, (principal, request))
-            if len(opens) > MAX_FENCED_SESSION_COUNT:
-                del opens[next(iter(opens))]
+    async def _defer_open(self, principal: Principal, request: OpenAgent) -> None:
+        """Q10: store the first request of a plain open. A repetition may be older than the stored opens."""
+        plain = OpenAgent(request.agent, request.session, request.start, disk_generation=request.disk_generation)
+        if request == plain and await self._pending_opens.add_open(request, principal.token_hash):
+            self._direct_session_ids[request.agent] = request.session
 
     async def apply_pending_opens(self, revoked_hashes: list[str]) -> None:
         """Call at the end of a start, and become ready without an await in between."""
-        while self._pending_opens:
-            name, opens = self._pending_opens.popitem()
+        while self._pending_opens.due_names:
+            name = min(self._pending_opens.due_names)
             async with self._cursors.locks.hold(name):
-                for request in (item for sender, item in opens.values() if sender.token_hash not in revoked_hashes):
+                cursor = self._cursors.get_or_create(name)
+                opens = [
+                    item
+                    for item in self._pending_opens.get_opens(name)
+                    if item.token_hash not in revoked_hashes and not cursor.has_retired(item.session_id)
+                ]
+                await self._pending_opens.replace_opens(name, opens)
+                if opens and self._pending_opens.is_current(opens[-1]):
+                    start = next(filter(self._pending_opens.is_current, opens)).start
                     with contextlib.suppress(AgentFencedError, LimitExceededError):  # The process's retry gets it.
-                        await self._apply_open(request)
+                        await self._apply_open(OpenAgent(name, opens[-1].session_id, start, was_pending=True))
+                elif opens:
+                    await self._fence_predecessors(cursor, opens)
+                self._pending_opens.due_names.remove(name)
+
+    async def _fence_predecessors(self, cursor: Cursor, opens: list[PendingOpen]) -> None:
+        """Q10: the disk may be a restored one, so the last of `opens` fences only what provably precedes it."""
+        cursor = cursor.with_retired([item.session_id for item in opens[:-1]])
+        if cursor.tickets.owner < opens[-1].ticket_bound:
+            cursor = replace(cursor.with_owner(opens[-1].ticket_bound, None), delivered=cursor.committed, session=None)
+        if cursor.agent in self._cursors.by_agent:
+            await self._cursors.save([cursor])
+        else:
+            await self._cursors.save([], [cursor])
 
     async def _apply_open(self, request: OpenAgent) -> Cursor:
         cursor = self._cursors.get_or_create(request.agent)
         if not self._is_applied(cursor, request):
+            is_new_process = not (request.previous_session or cursor.is_owned_by(request.session))
             cursor = await self._open_session(cursor, request)
+            cursor = self._retire_opens(cursor) if is_new_process else cursor
             with self._reserve_name(request.agent):
                 await self._cursors.save([cursor])
             self._latest_opens[request.agent] = request.session, request.checkpoint
+            if is_new_process:
+                if not request.was_pending:
+                    self._direct_session_ids[request.agent] = request.session
+                await self._pending_opens.replace_opens(request.agent, [])
         return cursor
+
+    def _check_not_displaced(self, request: OpenAgent) -> None:
+        """Q10: an open that was pending in an earlier process precedes all that this process has received first."""
+        is_displaced = self._direct_session_ids.get(request.agent, request.session) != request.session
+        is_owner = self._cursors.get_or_create(request.agent).is_owned_by(request.session)
+        if request.was_pending and is_displaced and not (is_owner or request.previous_session):
+            raise self._create_fenced_error(request.agent)
+
+    def _retire_opens(self, cursor: Cursor) -> Cursor:
+        return cursor.with_retired([item.session_id for item in self._pending_opens.get_opens(cursor.agent)])
 
     def _is_applied(self, cursor: Cursor, request: OpenAgent) -> bool:
         """Return whether `request` repeats the open of the present session. Refuse any other load into it."""
@@ -185,9 +222,10 @@ class Sessions:
             committed = cursor.committed  # P3: `start` would make an agent whose cursor was lost skip segments.
         else:
             committed = await self._select_skipped(request.start)
-        # Q5: a resumed process keeps its ticket, so a successor whose open was lost still outranks it.
+        # Q5: a process that resumes or retries keeps its ticket, so a successor whose open was lost still outranks it.
         is_resumed = request.is_resumed and request.previous_session and request.ticket
-        ticket = max(request.ticket, cursor.tickets.owner) if is_resumed else self._create_ticket()
+        keeps_ticket = is_resumed or (is_retry and cursor.tickets.owner)
+        ticket = max(request.ticket, cursor.tickets.owner) if keeps_ticket else self._create_ticket()
         cursor, committed = self._apply_reserved_keys(cursor.with_owner(ticket, request.session), committed)
         if request.checkpoint or request.agent not in self._cursors.by_agent:
             cursor = self._revise_cursor(replace(cursor, committed=committed))
@@ -236,8 +274,11 @@ class Sessions:
             if cursor is None:
                 raise NotFoundError(f"{self._node.name} has no agent {request.agent}. See 'replayhub agent list'.")
             ticket = self._create_ticket()
-            await self._cursors.save([], [replace(cursor, tickets=AgentTickets(ticket, ticket, ticket, ticket))])
+            tickets = AgentTickets(ticket, ticket, ticket, ticket, retired_ids=cursor.tickets.retired_ids)
+            await self._cursors.save([], [self._retire_opens(replace(cursor, tickets=tickets))])
             self._latest_opens.pop(request.agent, None)
+            self._direct_session_ids[request.agent] = ""
+            await self._pending_opens.replace_opens(request.agent, [])
             return Empty()
 
     async def handle_get_initial_checkpoint(self, _principal: Principal, request: GetInitialCheckpoint) -> Checkpoint:
@@ -362,7 +403,7 @@ class Sessions:
             raise self._create_fenced_error(cursor.agent)
 
     def _create_fenced_error(self, agent_name: str) -> AgentFencedError:
-        if agent_name not in self._cursors.by_agent:
+        if self._cursors.is_removed(agent_name):
             return AgentFencedError(f"Agent {agent_name} was removed from {self._node.name}.")
         return AgentFencedError(
             f"Another process has opened agent {agent_name} at {self._node.name}. Give each process its own name."

@@ -40,6 +40,7 @@ class SiteRecovery:
         self,
         node: Node,
         epochs: Epochs,
+        seal: Seal,
         cursors: CursorStore,
         mirror: CatalogMirror,
         discarder: Discarder,
@@ -55,7 +56,7 @@ class SiteRecovery:
         self._epochs = epochs
         self._cursors = cursors
         self._adopter = ReportAdopter(node.catalog, cursors)
-        self._seal = Seal(node.environment.seal_file, node.disk)
+        self._seal = seal
         self._mirror = mirror
         self._discarder = discarder
         self._tokens = tokens
@@ -129,6 +130,7 @@ class SiteRecovery:
         await self._epochs.store_epochs([*read.epochs, epoch])
         await self._seal_disk(generation)
         await self._apply_pending_opens(self._tokens.revoked_hashes)
+        self._seal.end_period()
         self._started_generation, self._has_attempted = generation, True
         links.changed.notify()
 

@@ -14,6 +14,8 @@ EPOCHS_KEY = "known_epochs"
 class Epochs:
     def __init__(self, database: Database, disk: DiskIdentity) -> None:
         self.known = database.get_value(EPOCHS_KEY, list[Epoch]) or []  # Those that the disk's last start read or used.
+        # Q10: the lower tickets are from processes that ended before this one began.
+        self.initial_ticket_bound = format_ticket((self.known[-1].number if self.known else 0) + 1, 0)
         self._database = database
         self._disk = disk
         self._incarnation = disk.get_version().incarnation

@@ -95,6 +95,7 @@ class OpenAgent(SessionRequest[OpenedCheckpoint]):
     yielded: Checkpoint | None = None  # From `CreateCheckpoint`. It covers what no longer fits `yielded_ids`.
     rejected_ids: SegmentIds = []  # What this process has rejected.
     is_resumed: bool = False  # It replaces a session that the site has lost, and so keeps `ticket`.
+    was_pending: bool = False  # It has raised SiteStartingError, so it must not fence the opens that followed that.
 
 
 class Delivery(msgspec.Struct, gc=False):

@@ -129,6 +129,7 @@ MAX_ABANDONED_ADD_COUNT = 256
 MAX_DISCARD_COUNT = 10_000
 MAX_REVOKED_TOKEN_COUNT = 10_000
 SHORT_SESSION_ID_LENGTH = 12
+MAX_RETIRED_OPEN_COUNT = 16  # Of one agent.
 MAX_MIRRORED_BYTES = 4 * 1024 * 1024  # Of all the dot sets in one report.
 MAX_REPORTED_STATUS_BYTES = 512 * 1024
 MAX_REPORT_BYTES = 7 * 1024 * 1024  # More than the sum of all parts at their limits.
@@ -147,6 +148,9 @@ def format_ticket(epoch: int, commit_count: int) -> str:
     return f"{epoch:016x}{commit_count:016x}"
 
 
+ShortSessionId = Annotated[str, msgspec.Meta(max_length=SHORT_SESSION_ID_LENGTH)]
+
+
 class AgentTickets(msgspec.Struct, frozen=True, omit_defaults=True):
     """Q5: when each event last happened to an agent name. An event of an earlier release has the empty ticket."""
 
@@ -154,7 +158,9 @@ class AgentTickets(msgspec.Struct, frozen=True, omit_defaults=True):
     removal: Ticket = ""  # A process with a lower ticket may not publish either.
     reset: Ticket = ""  # A removal, even one that only a void report shows. Earlier rejections do not apply.
     revision: Ticket = ""  # A change of the committed cursor or of the rejections.
-    session_id: Annotated[str, msgspec.Meta(max_length=SHORT_SESSION_ID_LENGTH)] | None = None  # Of `owner`, shortened.
+    session_id: ShortSessionId | None = None  # Of `owner`.
+    # Q10: the latest pending opens that are applied or replaced. Their processes may have no ticket.
+    retired_ids: Annotated[tuple[ShortSessionId, ...], msgspec.Meta(max_length=MAX_RETIRED_OPEN_COUNT)] = ()
 
 
 class SiteReport(msgspec.Struct):

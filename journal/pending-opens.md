@@ -1,0 +1,53 @@
+# Pending opens
+
+## The problem
+
+An open before a site's start returns at once, so that a learner can publish offline. It got no [ticket](tickets.md), and only the site's
+memory had it (HA6). After a restart, the replaced process was served, and of two pending opens the one that called last won. After a rebuild,
+a process that had never repeated its open fenced its successor.
+
+Storing the open is not enough. [Two histories](bugs/ha6-restart-forgets-open.md#given-up) leave the same disk and the same reports:
+
+1. S opens offline, a snapshot follows, the site starts from another disk, T opens, and the snapshot is restored. T is the owner.
+2. A snapshot is taken, the site starts again, T opens, the snapshot is restored, S opens offline, and the site restarts. S is the owner.
+
+## The rule (Q10)
+
+A pending open is stored with the evidence of its age, and fences only what provably precedes it.
+
+| Evidence | It proves | Effect |
+|---|---|---|
+| Shared memory still has the open's *period*, which each completed start replaces | No start on this host has followed it, as in history 2. | The start applies it. |
+| The epoch of the disk that received it | The processes of all epochs up to that one had ended. | The start fences their tickets. The open takes effect at its process's next call. |
+| Its position on the disk | The earlier stored opens precede it. | The report names those as *retired*, like the applied ones. Their repetition is fenced. |
+| The request's `was_pending`, for an open that the site lacks | It precedes all opens that this site process received first. | It is fenced if there is one. |
+
+A repeated open now keeps the ticket that the start gave it. With a new one, it fenced a successor whose open the site had lost.
+
+## Rejected on paper
+
+| Option | Why |
+|---|---|
+| Give the process a ticket from the disk's epoch, and fence by Q5 alone | On an empty or old disk that ticket is too low, so a name's only process is fenced after a restart. |
+| Apply such an open with that low ticket | Two restores of one backup give two processes the same ticket, and neither is ever fenced. Q10 gives that ticket to no process. |
+| Keep the highest epoch in shared memory, instead of a period | It never applies a replaced open, but a site on a new host knows no epoch. History 2 then fails. |
+| Keep the opens only in shared memory | A reboot drops them, even on an intact disk. |
+| Let an open wait for a hub | It [stops offline publications](bugs/si5-fenced-process-takes-over.md). |
+
+## What remains of HA6
+
+In the first three, no node can tell the history from the one beside it. Each has an expected failure.
+
+| History | The same disks, memory and messages | The site |
+|---|---|---|
+| R is pending, the disk is lost, T opens, the site restarts, and R calls. | T opens, R is pending at another host with an old disk, and the site returns. | Lets R open. |
+| History 2 with a reboot instead of the restart | History 1 with a reboot | Serves T until S calls. |
+| R is pending, the site moves, T opens, and the site returns to R's disk and host, which has not rebooted. | History 2 | Applies R, which fences T. **This is new:** before, R had to make a call. |
+| 16 later opens of the name are pending, the site restarts, and the first process calls. | None: it is a bound on the disk and the report. | Lets it open. |
+
+## Checks
+
+`tests/quorum_model/opens.py` models the rule. Each of its seven parts has a counterexample within 50 seeds when it is removed. The variant
+`stored_opens` is the earlier design, and `restored_opens` trusts every disk. The model has no bound of 16.
+
+The three fencing tests have their original order again, and the three expected failures of HA6 pass unchanged.
