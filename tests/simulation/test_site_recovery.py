@@ -5,7 +5,10 @@ import asyncio
 import pytest
 
 from replayhub.catalog.settings import HubMember
+from replayhub.cli.status import format_status
+from replayhub.client.health import NetworkStatus
 from replayhub.hub.catalog.removal_syncs import list_synced_removals
+from replayhub.transport.messages.status import GetStatus
 from tests.harness.scripted_world import list_segment_ids, run_script
 
 
@@ -68,3 +71,30 @@ def test_site_skips_a_hub_that_has_synced_since_the_removal():
         assert not site.node.cursors.is_presuming
 
     run_script(run_scenario, hub_count=4)
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_status_shows_whether_a_hub_may_lack_reports(is_rebuilt):
+    async def run_scenario(world):
+        hub, stopped_hubs = world.hubs[0], world.hubs[2:]
+
+        async def get_report_state():
+            status = await world.create_channel(hub).call(GetStatus())
+            _, row, *_ = format_status(NetworkStatus(0.0, [status], {}, [], {}, problems=[])).splitlines()
+            assert row.split()[-1] == status.report_state
+            return status.report_state
+
+        await asyncio.sleep(10)
+        for machine in hub, *stopped_hubs:
+            machine.crash()
+        if is_rebuilt:
+            hub.replace_disk()
+        hub.start()
+        await asyncio.sleep(20)
+        assert await get_report_state() == ("recovering" if is_rebuilt else "starting")
+        stopped_hubs[0].start()
+        stopped_hubs[1].start()
+        await asyncio.sleep(20)
+        assert await get_report_state() == "started"
+
+    run_script(run_scenario, hub_count=6)

@@ -80,7 +80,9 @@ def _watch_status(client: NetworkClient, interval_seconds: float, max_lag_second
 
 def format_status(status: NetworkStatus) -> str:
     tables = {
-        "HUB,STATE,SEGMENTS,SYNC LAG,REPLICAS,STORED,CAP,FREE,UNDER-REPLICATED": _generate_hub_rows(status),
+        "HUB,STATE,SEGMENTS,SYNC LAG,REPLICAS,STORED,CAP,FREE,UNDER-REPLICATED,REPORT STATE": _generate_hub_rows(
+            status
+        ),
         SITE_HEADER: _generate_site_rows(status),
         "RELAY,ADDRESS,SENT,UNREACHABLE FROM": _generate_relay_rows(status),
         AGENT_HEADER: generate_agent_rows(status),
@@ -105,6 +107,7 @@ def _generate_hub_rows(status: NetworkStatus) -> Iterator[Row]:
             format_size(hub.storage_cap) if hub.storage_cap else "none",
             format_size(hub.free_bytes),
             hub.under_replicated_count,
+            hub.report_state,
         )
     yield from ((name, "unreachable") for name in status.unreachable_hubs)
 

@@ -365,6 +365,7 @@ class Hub(Node):
             state=self._get_state_name(),
             waiting_for=[] if self.is_ready else self.readiness.list_awaited_hubs(),
             may_list=self.may_list,
+            report_state=self.report_copier.get_voter_state(),
             unanswered_hubs=self.catch_up.list_awaited_hubs(),
             recovery_fault=self.readiness.salvage.fault or self.readiness.get_startup_fault(),
             replica_count=sum(group.replica_count for group in held),

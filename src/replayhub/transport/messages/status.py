@@ -7,6 +7,7 @@ import msgspec
 from replayhub.catalog.records import Add
 from replayhub.names import Name, SegmentId
 from replayhub.transport.messages.base import Count, Names, Request, Timestamp
+from replayhub.transport.messages.sync import VoterState
 
 MAX_REPORT_AGE_SECONDS = 300.0
 MAX_SILENT_SECONDS = 15.0  # A site syncs every 3 s, and reports every 5 s while its downloads are behind.
@@ -200,6 +201,7 @@ class HubStatus(NodeStatus, kw_only=True, tag="hub"):
     may_list: bool = True  # It lists, saves and serves, which it may do before its recovery has ended (Q3).
     unanswered_hubs: list[str] = []  # It finishes no drain until it has caught up with these since its start (Q3).
     recovery_fault: str | None = None  # Why its recovery cannot end, although every member has answered.
+    report_state: VoterState = "started"  # Otherwise it may lack sites' reports, and their starts discount it (Q1).
 
     def estimate_seconds_until_full(self) -> float | None:
         """Assume that the hub keeps its share of the output. Return None if its disk will not fill."""
