@@ -100,3 +100,15 @@ iterator for each stream of each task, and had steps of 49 ms; on three real hub
 50 ms while 1% was pruned. With a heap of tuples instead, 6 of 4,659 did while 0.2% was pruned, none over 100 ms. A trace
 on the standard event loop showed selection steps of at most 28 ms, and repair steps of up to 63 ms: the generated
 history has no payloads, so repair searches for all of them.
+
+## Two of six hubs down
+
+Six caps of C give a limit of 2.25 C, and two copies of that exceed the four remaining caps. So saving stops before a prune is due (CP1). No rule
+keeps the limit, two copies and the caps together.
+
+| Give up | Result |
+|---|---|
+| The limit, during an outage | Rejected on paper. A prune is permanent, and the hubs may return a minute later. |
+| The limit, always: what fits on a majority | Rejected on paper. Six hubs would retain 20% less, and 24 hubs 43% less, and the upgrade would prune that. |
+| The caps: drop the last condition of `is_overrun_allowed` | Tried once in the simulator, with caps of 20 kB. All 58 segments were saved and 10 pruned, and the hubs ended at 93 to 125% of their caps. By arithmetic, the mean is 115%, and 163% with 11 of 24 down. Operators are told to leave only a few segments beyond a cap, so it was not adopted. |
+| Saving | Kept. Nothing is lost, because the sites' outboxes keep the publications. |
