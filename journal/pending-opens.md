@@ -51,3 +51,11 @@ In the first three, no node can tell the history from the one beside it. Each ha
 `stored_opens` is the earlier design, and `restored_opens` trusts every disk. The model has no bound of 16.
 
 The three fencing tests have their original order again, and the three expected failures of HA6 pass unchanged.
+
+| Check | Result |
+|---|---|
+| The model, 2 to 6 hubs: 10,000 seeds, and 2,000 after the sampler gained returns to a former host | No violation, with 205,096 pending opens |
+| Simulator seeds 30,000 to 30,209, and 31,000 to 31,209 with `--minority-down` | All pass. Their agents have one pending open at most, so they show only that no owner is fenced. |
+| `tests/safety/test_pending_opens.py` on the earlier source | 15 of 19 fail. The others guard what already worked. |
+
+The simulator ran before the period moved to a line of its own in the seal's file, which keeps the earlier files readable.
