@@ -59,3 +59,7 @@ The three fencing tests have their original order again, and the three expected 
 | `tests/safety/test_pending_opens.py` on the earlier source | 15 of 19 fail. The others guard what already worked. |
 
 The simulator ran before the period moved to a line of its own in the seal's file, which keeps the earlier files readable.
+
+Of 24 further seeds on the final source, **32015 fails**, and it fails in the same way without this change: a rebuilt site lists a pruned segment.
+A drain had left two voters. The prune was unconfirmed, and only one voter and the leaving hub had it. The site started from the other voter
+alone (Q3), which is UP1. The oracle's `_record_site_loss` takes a majority of all hubs as permanent, not one of the voters. It was left unchanged.
