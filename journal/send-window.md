@@ -79,4 +79,5 @@ whole file only for the last one, so that the holder of a damaged file is still 
 ## The resulting rule
 
 The window grows while pings to three peers meet no queue. Otherwise it shrinks to what the link delivers in a round trip plus 20 ms (50 ms
-while the link is not full, 120 ms at a relay). One client fills at most a third of it, and second copies half.
+while the link is not full, 120 ms at a relay). One client fills at most a third of it, and second copies half. Its minimum is 2 MiB, or 128 KiB
+[after a slow second copy](overload.md#saves-starved-on-slow-hub-links).
