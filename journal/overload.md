@@ -9,7 +9,7 @@ links, which is fixed, and tiny downloads wait behind a large one, which is the 
 ## Method
 
 `python -m benchmarks.rounds local --topology-seed 101` with seed 1, random payloads and no relays, on 6 cores of a shared virtual
-machine. Links are `tc tbf` with a buffer of 50 ms, **without delay**. Nodes used 1.5 to 4.6 cores, and waited for one 7 to 21% of the time
+machine. Links are `tc tbf` with a buffer of 50 ms, **without delay**. Nodes used 1.5 to 4.6 cores, and waited for one up to 21% of the time
 where that was read. **Each row is one run**, and repeated runs differed by up to a factor of two in the median save.
 
 Scaling keeps each transfer's duration, but not the product's fixed sizes. So these runs describe slow links, and do not predict the full size.
@@ -44,7 +44,7 @@ the send window gives second copies at most half. At 100 Mbit/s they had under a
 Traces of A showed ranges of 64 kB between hubs that took 0.3 to 1.1 s. One second copy waited 24 s for its first range, because its
 route's window had shrunk to two blocks. After 2.5 s or more a site sent its file to another hub, which started another second copy.
 
-The send window should have prevented that, but **its controller ran once in the whole run**. It starts at a backlog of 4 MiB, and a response counts
+The send window should have prevented that, but **its controller ran only 3 to 8 times at each hub**, against over 500 with a lower minimum. It starts at a backlog of 4 MiB, and a response counts
 with at most what it delivers in 0.5 s, so a link under 67 Mbit/s never reaches that. And its minimum of 2 MiB is five times this link's buffer.
 
 | Setup A with `--agents 8`, 12,000 an hour, 6.6 MB/s offered | Saved | Delivered | Save p50 / p99, s | Late saves of 100 | Sent |
