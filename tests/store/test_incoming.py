@@ -11,6 +11,7 @@ import pytest
 from replayhub.concurrency import cancel_tasks, get_time, run_in_thread
 from replayhub.errors import InvalidSegmentError, StorageFullError, UnavailableError
 from replayhub.segment.encoding import encode_segment
+from replayhub.segment.header import MAX_HEADER_BYTES
 from replayhub.store import files as files_module
 from replayhub.store import incoming as incoming_module
 from replayhub.store.blocks import BLOCK_BYTES, allocate_block
@@ -192,3 +193,28 @@ def test_retained_blocks_are_the_senders_own_and_outlast_the_transfer(tmp_path, 
             assert b"".join(chunks) == data
 
     asyncio.run(transfer_segment())
+
+
+def test_header_is_readable_before_later_bytes_are_hashed(tmp_path):
+    segment_id, data = create_segment(random.Random(0), 2 * BLOCK_BYTES)
+
+    async def run_after_a_second(function):
+        await asyncio.sleep(1)
+        return function()
+
+    async def yield_header_first():
+        yield data[:MAX_HEADER_BYTES]
+        yield data[MAX_HEADER_BYTES:]
+
+    @run_simulated
+    async def measure_header():
+        files = SegmentFiles(DiskVolume(tmp_path, is_durable=True), run_after_a_second)
+        async with files.create_incoming(segment_id, len(data)) as incoming:
+            start_time, arrival = get_time(), asyncio.create_task(incoming.receive(yield_header_first()))
+            assert await incoming.wait_until_readable(0) == MAX_HEADER_BYTES
+            assert get_time() == start_time
+            await arrival
+            await incoming.publish()
+        assert Path(files.volume.get_path(segment_id)).read_bytes() == data
+
+    measure_header()

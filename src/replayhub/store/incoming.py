@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from replayhub.concurrency import BlockingRunner, Signal, defer_cancellation, gather_all, get_time
 from replayhub.errors import InvalidRequestError, UnavailableError
-from replayhub.segment.header import SegmentHeader
+from replayhub.segment.header import MAX_HEADER_BYTES, SegmentHeader
 from replayhub.segment.verifier import SegmentVerifier
 from replayhub.store.blocks import BlockWriter, get_block_stop
 from replayhub.store.chunks import READ_CHUNK_BYTES, ChunkReader, RangeLocator, RangePreparer, create_chunk_reader
@@ -138,8 +138,10 @@ class IncomingSegment:
     async def _hash_batches(self) -> None:
         """One thread call takes all waiting batches: each call costs several iterations of a busy event loop."""
         while batches := self._unhashed_batches:
-            self._unhashed_batches = []
-            if self.size <= MAX_INLINE_HASH_BYTES:
+            # A site syncs its egress record while the remainder arrives, so the header does not wait for later batches.
+            is_header = batches[0].start == 0 and len(batches[0].destination) <= MAX_HEADER_BYTES
+            batches, self._unhashed_batches = (batches[:1], batches[1:]) if is_header else (batches, [])
+            if is_header or self.size <= MAX_INLINE_HASH_BYTES:
                 self._copy_and_hash(batches)
             else:
                 await self._run_blocking(functools.partial(self._copy_and_hash, batches))
