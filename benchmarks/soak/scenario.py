@@ -118,7 +118,10 @@ class SoakRun:
 
     def _prune_next(self) -> None:
         selectors = "--task", f"task-{next(self._pruned_task_numbers)}", "--site", "site-1"
-        self._network.run_admin_cli("prune", *selectors, "--reason", "soak", "--yes")
+        result = self._network.run_admin_cli("prune", *selectors, "--reason", "soak", "--yes", expected_exit_code=None)
+        # While a hub is down, a prune by site takes effect, and then reports that the hub may keep unlisted uploads.
+        is_incomplete = "may keep unlisted uploads" in result.stderr
+        require(result.returncode == 0 or is_incomplete, f"a successful prune, not: {result.stderr}")
 
     def _verify_outcome(self) -> str:
         self._network.start_nodes()
