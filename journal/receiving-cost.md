@@ -33,7 +33,7 @@ compare only within a table.
 
 The last option shows no progress within a range. If a link slowed down until a range took 30 s, the hub would abort an
 upload that today continues. It needs another sign of progress first, such as the socket's `TCP_INFO`. Its code is
-`experiments/single_batch_uploads.patch`.
+`experiments/single_batch_uploads.patch`. Hubs now read a range in [batches of 0.25 s](save-latency.md#ranges-in-blocks), which still show progress.
 
 **Wrong guess.** One system call for a range was expected to be cheaper than four. The probable cause, which was not
 verified, is that the page cache then takes 2 MiB folios, which a virtual machine has returned to its host.

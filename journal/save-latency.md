@@ -87,7 +87,7 @@ eight ranges at once, forwards almost nothing until it has received most of the 
 
 ## Random bytes on loopback
 
-The [next section](#what-delays-large-random-segments) has the latest idle runs. The busy one below had 80 of each size up to 400 kB, 50 of 4 MB and 14 of 40 MB.
+The [result](#result-for-random-bytes) has the latest idle runs. The earlier, busy one below had 80 of each size up to 400 kB, 50 of 4 MB and 14 of 40 MB.
 
 | Busy: 0.2.0, now | 10 kB | 100 kB | 400 kB | 4 MB | 40 MB |
 |---|---|---|---|---|---|
@@ -95,13 +95,13 @@ The [next section](#what-delays-large-random-segments) has the latest idle runs.
 | Queued | 16, 15 | 12, 12 | 30, 30 | 27, 25 | 187, 121 |
 | Readable at another site | 49, 53 | 37, 43 | 88, 89 | 78, 88 | 420, 462 |
 
-**In the first idle run, 40 MB was 46% slower, and readable after 420 instead of 317 ms. 4 MB is still 8 to 14% slower, and so is the time until a segment is readable, at most sizes.** A file of 4 MB is six requests on each hop, which
+**In the first idle run, 40 MB was 46% slower, and readable after 420 instead of 317 ms. 4 MB was still 8 to 14% slower, and so was the time until a segment is readable, at most sizes.** A file of 4 MB is six requests on each hop, which
 all end together, so the hops do not overlap. 0.2.0 streamed one request. A small save's limit is its five syncs in sequence, of about 1 ms each:
 the egress record, the second copy, its name, and the add on two hubs. The rest is five requests and about ten thread switches.
 
 ## What delays large random segments
 
-**The target is still missed, and none of these variants is in the product.** The machine was idle. Each cell has three runs' medians,
+None of these variants is in the product, but they led to the next two sections. The machine was idle. Each cell has three runs' medians,
 of 15 saves, or 7 of 40 MB. The versions took turns within a run. "Trim" sets `M_TRIM_THRESHOLD` to 256 instead of 16 MiB in
 `deployment/malloc.py`. "Long ranges" makes `Transfer.get_range_bytes` return `RANGE_BYTES` for every upload.
 
@@ -114,8 +114,8 @@ of 15 saves, or 7 of 40 MB. The versions took turns within a run. "Trim" sets `M
 | Trim and long ranges | 26, 30, 27 | 27, 31, 28 | 47, 52, 44 | |
 
 **40 MB: the allocator.** Trim removes most of the gap, and leaves 1 to 7%. The probable cause is that a hub buffers eight ranges and
-copies others for its second hop, which exceeds the threshold of 16 MiB. glibc then returns the memory, and faults it in again. Page faults
-were not counted. The cost is that a node may keep 256 MiB of free memory, which needs another [soak](soak.md). Smaller values were not tried.
+copies others for its second hop, which exceeds the threshold of 16 MiB. glibc then returns the memory, and faults it in again. The cost
+is that a node may keep 256 MiB of free memory.
 
 | Traced 40 MB, ends at, ms | Unchanged | Trim, one block in each hash call, and retained blocks |
 |---|---|---|
@@ -137,9 +137,81 @@ connections instead of six. They need a test for a near peer. The link's round t
 | The next range streams through `PartialUploads` | 151 against 157, beside those two and trim: within the noise. `BodyReader` delivers up to a whole range at once anyway. |
 | Two TLS threads, or 16 arenas, beside the same three | 153 and 149, where 0.2.0 took 145 |
 
+## Ranges in blocks
+
+Counting confirmed the guess: a save of 40 MB cost all nodes 7,500 to 21,000 page faults, against 550 to 1,400 in 0.2.0.
+Granian's thread now copies each chunk of a range into a pooled block, and frees it. The transfer adopts that block, so the number of copies is the same.
+A range is of use only once it is complete, so it wakes the event loop every 0.25 s instead of every 10 ms. Only a file's first range still reports its first chunk, for a quick refusal.
+
+| Idle, three runs of 7 saves of 40 MB | Saved, ms | Page faults, thousands |
+|---|---|---|
+| 0.2.0 | 148, 147, 139 | 1.0, 1.4, 0.5 |
+| Before | 182, 169, 158 | 21, 8.5, 7.5 |
+| A trim threshold of 64 MiB | 142, 140, 140 | 3.6, 2.0, 4.4 |
+| **Blocks** | 150, 149, 139 | 9.1, 8.6, 7.9 |
+| Blocks, and the threshold | 163, 138, 135 | 2.5, 2.2, 4.2 |
+| Blocks, and four requests at a time | 149, 154, 135 | 9.3, 8.0, 9.4 |
+| Blocks, a pool of 48, and retention for the second copy | 133, 142, 143 | 8.3, 6.9, 8.3 |
+
+The threshold gains as much as the blocks do, but every node would keep up to 48 MiB more for good. The pool shrinks when it is idle.
+Beside the blocks, 32 and 64 MiB gained no time in three more runs: 177, 159, 141 and 166, 162, 144, against 152, 154, 149.
+
+**Wrong guess.** I expected the blocks to remove the page faults. Many of the others come after the save, from the read that loads a new replica into the page cache
+for its first download, into a buffer of up to 4 MiB.
+
+## Full ranges on fast connections
+
+| Idle, three runs of 45 saves of 4 MB | Saved, ms | The hubs' event loops, ms |
+|---|---|---|
+| 0.2.0 | 58, 56, 53 | 43, 44, 42 |
+| Blocks, and seven ranges on each hop | 64, 66, 61 | 56, 56, 51 |
+| Two ranges where the round trip is below 5 ms | 58, 59, 55 | 43, 46, 48 |
+| Also: the last block is written while it is hashed (not kept) | 60, 58, 55 | 46, 42, 44 |
+
+| Rule for full ranges | Outcome |
+|---|---|
+| Only drop the division of a file into six ranges | No change. Files of 4 MB open the link's window to under 5 MB, and a range is a sixth of it. |
+| The link's round trip is below 5 ms | One exchange in 32 is a sample, and the first ones took up to 55 ms on loopback. Two traced runs of three still had seven ranges on the second hop. |
+| One connection has recently carried a range at 2 MiB in 40 ms | At 4 Mbit/s, the first range fitted into the shaper's burst, and a hedge then repeated 11% of a file. A simulator test found that. |
+| **The same for ranges above 256 KiB, while the route's window holds six full ranges** | It measures what it decides, including the round trip and packet loss. It never applies at a round trip above 40 ms. |
+
+## The header's own batch
+
+The site reads a header first, so that its egress record is synced during the arrival. A trace showed that this had stopped working: the header's batch
+was hashed together with the first block, and the first range then waited 3 ms for the record. A header is now hashed by itself, on the event loop.
+Saves of 5 MB took 59.4, 57.0 and 54.7 ms instead of 61.4, 58.5 and 55.7, and 0.2.0 took 62.6, 57.3 and 56.3. Three requests at a time gained nothing.
+
+## Result for random bytes
+
+No change was tuned on these sizes. The 32-core machine was idle, and the versions took turns. Each cell has three runs' medians, of 9 to 21 saves.
+
+| ms | 15 kB | 250 kB | 2.5 MB | 9 MB | 50 MB |
+|---|---|---|---|---|---|
+| Saved, 0.2.0 | 34, 36, 38 | 39, 32, 40 | 46, 45, 44 | 65, 70, 68 | 168, 173, 170 |
+| Saved, now | 31, 31, 33 | 38, 31, 36 | **51, 48, 46** | 65, 68, 74 | 161, 161, 162 |
+| Readable at another site, 0.2.0 | 42, 47, 50 | 55, 43, 50 | 75, 64, 65 | 136, 113, 108 | 365, 303, 291 |
+| Readable, now | 46, 47, 50 | 60, 46, 56 | 92, 78, 73 | 143, 122, 124 | 430, 336, 320 |
+
+**2.5 MB still misses the target of 5%, by 5 to 11%.** It was not traced. Its short ranges may be too slow to show a fast connection.
+**A segment is also readable 5 to 23% later than in 0.2.0**, from 250 kB on. 40 MB saved in 145, 154 and 154 ms, against 148, 153 and 153.
+Before the header's change, on a host that made the machine wait for its CPUs, 3, 7 and 33 MB were -7 to 5%, 4 to 14% and 0 to 13% slower than in 0.2.0.
+
+| `--regions`, three runs, without the header's change | Saved, ms | The hubs' event loops, ms |
+|---|---|---|
+| 3 MB, without blocks and full ranges | 170, 150, 148 | 79, 70, 73 |
+| 3 MB, with them | 165, 147, 150 | 78, 68, 74 |
+| 33 MB, without them | 432, 421, 481 | 233, 158, 282 |
+| 33 MB, with them | 443, 422, 468 | 185, 137, 192 |
+
+*Not kept:* `experiments/sendfile_page_loading.patch` loads a replica's pages with `sendfile` to `/dev/null`, without a buffer. Page faults fell from 8,100-9,200 to 2,500-2,700
+for 40 MB. All nodes took 1,046, 747 and 765 ms of CPU time instead of 1,030, 932 and 920, and saves were no faster. It needs a test on file systems without `splice`.
+
 ## Saves a second
 
 **The target of 600 was not reached, and no gain was measured.** Six hubs and the client on 3 busy cores saved 47 and 70 segments of 10 kB a second
 before these changes, and 61 and 46 after. A save took 8.6 requests, 13.5 thread calls, 2.6 commits and 83 queries, and the event loops used two thirds of
 the CPU time. Their profile is flat: queries 10%, commits 9%, polls and their answers 12%, thread calls 7%, and vouches 4%. Vouches now hash
 small replicas in batches. A large gain needs several segments in each request, on both hops.
+
+**It is no regression.** 0.2.0 had reached 230 on another machine. With `benchmarks.scale mesh` for 6 s on tmpfs, in turns on one idle 32-core machine, it saved 180, 162 and 168 a second,
+and this version 198, 185 and 195. All hubs' CPU time for a save was 38 to 42 ms, and is 35 to 37.
