@@ -138,8 +138,8 @@ class IncomingSegment:
     async def _hash_batches(self) -> None:
         """One thread call takes all waiting batches: each call costs several iterations of a busy event loop."""
         while batches := self._unhashed_batches:
-            # A site syncs its egress record while the remainder arrives, so the header does not wait for later batches.
-            is_header = batches[0].start == 0 and len(batches[0].destination) <= MAX_HEADER_BYTES
+            # `read_local_body` yields the header by itself, so that the egress record is synced while the rest arrives.
+            is_header = batches[0].start == 0 and len(batches[0].destination) == MAX_HEADER_BYTES
             batches, self._unhashed_batches = (batches[:1], batches[1:]) if is_header else (batches, [])
             if is_header or self.size <= MAX_INLINE_HASH_BYTES:
                 self._copy_and_hash(batches)
