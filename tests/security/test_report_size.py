@@ -32,7 +32,8 @@ def test_report_with_every_part_at_its_limit_fits():
     report.discards = [replication.Discard("f" * 16, largest)] * replication.MAX_DISCARD_COUNT
     report.revoked_token_hashes = ["f" * 64] * replication.MAX_REVOKED_TOKEN_COUNT
     ticket = replication.format_ticket(largest, largest)
-    tickets = replication.AgentTickets(*[ticket] * 4, "f" * replication.SHORT_SESSION_ID_LENGTH)
+    session_id = "f" * replication.SHORT_SESSION_ID_LENGTH
+    tickets = replication.AgentTickets(*[ticket] * 4, session_id, (session_id,) * replication.MAX_RETIRED_OPEN_COUNT)
     report.tickets = dict.fromkeys([*names, *(f"r{name[1:]}" for name in names)], tickets)
 
     assert len(msgspec.msgpack.encode(report.status)) <= replication.MAX_REPORTED_STATUS_BYTES
