@@ -1,5 +1,6 @@
 """The memory and the selection of the segments that a pull loads ahead."""
 
+import gc
 import random
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +10,7 @@ import pytest
 from replayhub.client import buffer_pool
 from replayhub.client.buffer_pool import PAGE_BYTES, BufferPool
 from replayhub.client.read_ahead import select_read_ahead
+from replayhub.client.segments import Segment
 from replayhub.store.sealed_files import libc
 from replayhub.transport.messages.agent import Delivery
 from replayhub.transport.messages.status import SegmentEntry
@@ -43,6 +45,24 @@ def test_buffer_is_reused_only_after_its_last_view():
 
     assert other.ctypes.data == address + 3 * PAGE_BYTES
     del column
+    assert allocate_array(pool, 3).ctypes.data == address
+
+
+def test_segment_in_a_reference_cycle_keeps_its_pages_during_the_finalizers():
+    class Learner:
+        def __del__(self):
+            allocate_array(pool, 3)[:] = 2
+            first_bytes.append(self.segment.data[0])
+
+    pool, learner, first_bytes = BufferPool(), Learner(), []
+    data = pool.allocate_buffer(3 * PAGE_BYTES)
+    data[0], address = 1, np.frombuffer(data, np.uint8).ctypes.data
+    learner.cycle = learner
+    learner.segment = Segment(SegmentEntry("id", "task", len(data), 1, "site", "agent", 0.0), data)
+    del learner, data
+    gc.collect()
+
+    assert first_bytes == [1]
     assert allocate_array(pool, 3).ctypes.data == address
 
 

@@ -67,8 +67,9 @@ def test_unhashed_bytes_from_the_disk_reach_no_learner(shared_network, unique_na
     assert compute_sorted_hashes([segment]) == [segment_id]
 
     data = agent.create_reader().get_segment(segment_id).data
-    if not isinstance(data.obj, np.ndarray):  # Unless it is a private copy, the kernel must refuse to evict it.
-        address = ctypes.c_void_p(ctypes.addressof(data.obj))
+    owner = data.obj.base.obj
+    if not isinstance(owner, np.ndarray):  # Unless it is a private copy, the kernel must refuse to evict it.
+        address = ctypes.c_void_p(ctypes.addressof(owner))
         assert may_lock
         assert ctypes.CDLL(None).madvise(address, ctypes.c_size_t(len(data)), MADV_PAGEOUT) == -1
 

@@ -5,6 +5,7 @@ import io
 import os
 from typing import Any, Literal
 
+import numpy as np
 from xxhash import xxh3_128_hexdigest
 
 from replayhub.client.connection import Deadline
@@ -39,7 +40,9 @@ class Segment:
         self.row_count = entry.row_count
         self.time = entry.time  # When it was first saved, in Unix seconds.
         self.redelivered = redelivered
-        self.data = data.toreadonly()  # The safetensors file whose BLAKE3 hash is `id`.
+        # The garbage collector does not traverse an array. Otherwise it would release the memory of a segment in a
+        # reference cycle before it calls the cycle's `__del__` methods, which may read the segment or keep it.
+        self.data = np.frombuffer(data.toreadonly(), np.uint8).data  # The safetensors file whose BLAKE3 hash is `id`.
         self.arrival_time = entry.time if is_pulled else None  # Its age in a `ReplayBuffer`. A replayed one is new.
         self._arrays: dict[str, Any] | None = None
 
