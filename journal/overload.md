@@ -49,12 +49,21 @@ with at most what it delivers in 0.5 s, so a link under 67 Mbit/s never reaches 
 
 | Setup A with `--agents 8`, 12,000 an hour, 6.6 MB/s offered | Saved | Delivered | Save p50 / p99, s | Late saves of 100 | Sent |
 |---|---|---|---|---|---|
-| Before, two runs with tracing | 4.3; 4.0 | 15.7; 15.5 | 8.7; 10.2 / late | 28; 24 | 2.07; 2.04 |
+| Before, three runs, the first two with tracing | 4.3; 4.0; 4.2 | 15.7; 15.5; 15.5 | 8.7; 10.2; 10.7 / late | 28; 24; 31 | 2.07; 2.04; 2.32 |
 | Always a minimum of 256 KiB | 7.1 | 12.7 | 1.5 / 9.1 | 0 | 1.34 |
 | Always a minimum of 128 KiB | 7.2 | 13.6 | 1.4 / 4.7 | 0 | 1.22 |
-| **128 KiB for 30 s after a slow second copy** | 7.0 | 13.9 | 3.2 / 9.0 | 0 | 1.29 |
+| **128 KiB for 30 s after a slow second copy**, two runs | 7.0; 7.1 | 13.9; 13.1 | 3.2 / 9.0; 1.6 / 7.1 | 0; 0 | 1.29; 1.36 |
 
-The controller starts at twice the minimum. Downloads pay for the saves with a tenth of their rate.
+The controller starts at twice the minimum. The ramp of B with the fix:
+
+| Segments an hour | Offered | Saved | Delivered | Hubs' links used | Save p50 / p99, s | Late saves | Sent | Peak memory, MB |
+|---|---|---|---|---|---|---|---|---|
+| 10,000 | 8.8 | 9.6 | 20.5 | 79% | 1.6 / 4.7 | 0 of 111 | 1.27 | 182, 130 |
+| 20,000 | 17.8 | 18.3 | 12.8 | 88% | 3.7 / 8.1 | 0 of 219 | 1.20 | 198, 134 |
+
+**Downloads pay for it.** They lose 10 to 42% of their rate, and the hubs' links are 3 to 12 points less full. A round also requires more
+segments if they are saved sooner. So the median turnaround at 10,000 went from 12 s to beyond the timeout of 20 s. At 20,000, eight pulls ended
+with pending segments. Rates below the links' capacity were not compared before and after.
 
 - **A minimum that is always low failed in the link model.** With one slow client and pings that are late for another reason, a hub of 425 MB/s
   shrank its window, and then left most of its link unused for 1 to over 5 s of a burst. A low rate does not show a slow link, but slow second copies do.
@@ -78,6 +87,7 @@ Setup A before the fix, two runs at a time. Seconds, p50 / p99, with the fluid b
 | | After it | 1.4 / 4.0 | The same |
 | `repair` | All | 3.2 / 27.2 (0.50 / 10.3) | 2.8 / 25.1 |
 
+With the fix, `synchronized` saved its rounds in 10.5 / 18.4 s and the others in 1.3 / 15.5 s, but their turnaround rose to 58.6 / 73.9 s.
 The repair copied all 97 segments of the lost hub, the first 6.3 s after its loss and the last after 50 s, while the hubs' links were 94 to 97% full.
 
 ### Tiny segments behind a large one
@@ -88,3 +98,20 @@ Their saves overtake a large upload, because each upload has at most eight range
 The planner serves one priority in the order of the starts. That is best for a pull of everything, which needs the large segment anyway, and the
 bound does the same. It is wrong for a pull that excludes the large one while another agent waits for it (OL1). Adding `is_large` to `Transfer.get_order` passes that
 test and `tests/transfer/test_planner.py`. It was not merged, because a backlog of small segments would then delay large ones, and that was not measured.
+
+## A site that returns after a day
+
+`python -m benchmarks.scale site-return --hubs 3 --segments 72000 --duration 8`, with the fix, on loopback. The backlog's segments have 16 kB, the
+site's `download_rate_limit` is 10 MB/s, and each cache holds a sixth of the backlog. Both sites save 1 MB about once a second. **A test suite shared the
+cores**, so the times are only upper bounds, and the idle saves are no baseline.
+
+| Figure | Measured |
+|---|---|
+| Until the site is ready | 1.6 s |
+| One agent's pull of the whole backlog, each segment once | 140 s; its bytes need 115 s |
+| Saves at the returning site, p50 and longest | 0.58 s; 1.4 s |
+| Saves at the other site | 0.04 s; 0.16 s |
+| From a fresh save to a second agent with `order="newest"`, p50 and longest | 2.6 s; 142 s |
+| The site's peak memory | 226 MB |
+
+The longest wait lasted for the whole backlog. That order leaves behind a segment that newer ones overtake, which is the likely cause. It was not traced.

@@ -21,6 +21,7 @@ from benchmarks.scale import (
     payloads,
     prune,
     restart,
+    site_return,
     storm,
     verify,
 )
@@ -37,6 +38,7 @@ SCENARIOS = {
     "damage": damage.run_scenario,
     "return-after-crash": outage.run_crash_scenario,
     "return-after-partition": outage.run_partition_scenario,
+    "site-return": site_return.run_scenario,
     "storm": storm.run_scenario,
     "restart": restart.run_scenario,
     "join": join.run_scenario,
