@@ -1,8 +1,12 @@
 """The memory and the selection of the segments that a pull loads ahead."""
 
 import gc
+import mmap
+import os
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -77,6 +81,12 @@ def test_released_pages_are_merged_and_split_for_other_sizes():
     assert [array.ctypes.data for array in arrays] == [address + 3 * index * PAGE_BYTES for index in range(4)]
 
 
+def test_small_buffer_takes_no_page():
+    pool = BufferPool()
+    pool.allocate_buffer(buffer_pool.MIN_POOLED_BYTES - 1)
+    assert not pool._arenas
+
+
 def test_buffer_that_outlives_its_pool_keeps_only_its_own_pages(unmapped_pages):
     pool = BufferPool()
     released, kept = allocate_array(pool, 3), allocate_array(pool, 3)
@@ -98,6 +108,41 @@ def test_idle_pages_are_bounded(unmapped_pages):
     assert 20 * 256 - len(unmapped_pages) == buffer_pool.MAX_IDLE_PAGE_COUNT
 
 
+def test_unmapped_pages_are_not_reused(monkeypatch):
+    monkeypatch.setattr(buffer_pool, "MAX_IDLE_PAGE_COUNT", 0)
+    pool = BufferPool()
+    monkeypatch.setattr(libc, "munmap", munmap := Mock(wraps=libc.munmap))
+    address = allocate_array(pool, 3).ctypes.data
+
+    munmap.assert_any_call(address, 3 * PAGE_BYTES)
+    assert allocate_array(pool, 3).ctypes.data == address + 3 * PAGE_BYTES
+
+
+@pytest.mark.parametrize("page_count", [buffer_pool.ARENA_PAGE_COUNT, buffer_pool.ARENA_PAGE_COUNT + 1])
+def test_buffer_that_fills_an_arena_is_mapped_to_its_end(page_count):
+    pool = BufferPool()
+    array = allocate_array(pool, page_count)
+
+    assert [(arena.address, len(arena.page_states)) for arena in pool._arenas] == [(array.ctypes.data, page_count)]
+    assert libc.madvise(array.ctypes.data, len(array), mmap.MADV_NORMAL) == 0  # It fails for an unmapped page.
+
+
+def test_page_that_is_reused_after_a_fork_changes_only_in_that_process():
+    pool = BufferPool()
+    array = allocate_array(pool, 3)
+    array[0] = 1
+    if not (process_id := os.fork()):
+        try:
+            del array
+            allocate_array(pool, 3)[0] = 2
+            os._exit(0)
+        finally:
+            os._exit(1)
+
+    assert os.waitpid(process_id, 0)[1] == 0
+    assert array[0] == 1
+
+
 def test_unused_pages_do_not_count_as_idle(unmapped_pages):
     pool = BufferPool()
     arrays = [allocate_array(pool, 513) for _ in range(3)]  # Each leaves 511 pages of its arena unused.
@@ -112,6 +157,21 @@ def test_buffer_is_allocated_without_an_arena_or_the_lock(monkeypatch):
         assert len(pool.allocate_buffer(5_000_000)) == 5_000_000
     monkeypatch.setattr(libc, "mmap", lambda *_: -1)
     assert len(pool.allocate_buffer(5_000_000)) == 5_000_000
+
+
+def test_thread_gets_no_pages_that_another_has_found_and_not_taken(monkeypatch):
+    def find_and_allocate(page_count):
+        result = find_free_pages(page_count)
+        if threading.get_ident() == first_thread_id:
+            with ThreadPoolExecutor(1) as executor:
+                arrays.append(executor.submit(allocate_array, pool, 3).result())
+        return result
+
+    pool, arrays, first_thread_id = BufferPool(), [], threading.get_ident()
+    find_free_pages = pool._find_free_pages
+    monkeypatch.setattr(pool, "_find_free_pages", find_and_allocate)
+
+    assert not np.shares_memory(allocate_array(pool, 3), arrays[0])
 
 
 def test_buffers_of_concurrent_threads_never_overlap():
