@@ -175,6 +175,14 @@ MUTANTS = {
         "test_hub_catch_up.py::test_answer_of_an_undialled_hub_counts_only_with_its_records",
         "DID NOT RAISE",
     ),
+    "Q3-voters": Mutant(
+        "A site starts from a leaving hub, without either of two voters",
+        "site/reports/quorum.py",
+        "len(voters - names) <= 1",
+        "len(voters - names) <= 2",
+        "test_leaving_voters.py::test_rebuilt_site_does_not_start_from_a_leaving_hub_that_lacks_a_prune",
+        "lists a pruned segment",
+    ),
     "R12-majority": Mutant(
         "A hub recovers from a majority instead of from every member",
         "hub/recovery/readiness.py",

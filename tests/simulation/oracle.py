@@ -166,16 +166,28 @@ class Oracle:
             self._world.counts["R11: hub starts"] += 1
 
     def _record_site_loss(self, site_name):
-        """Q1: a record that is in effect on a majority at one instant is in every later complete read."""
-        hubs = self._world.hubs
-        vectors = [hub.node.catalog.vector.heads for hub in hubs if hub.node]
+        """Q1: a record that is in effect on a majority of the hubs and of the voters is in every later read."""
+        nodes = [hub.node for hub in self._world.hubs if hub.node]
+        name_sets = self._list_quorum_name_sets(nodes)
 
         def list_permanent_ids(dots_by_id):
-            counts = Counter(key for heads in vectors for key in list_covered_ids(dots_by_id, heads))
-            return {key for key, count in counts.items() if 2 * count > len(hubs)}
+            covered_ids = {node.name: list_covered_ids(dots_by_id, node.catalog.vector.heads) for node in nodes}
+
+            def has_majority(key, names):
+                return 2 * sum(key in covered_ids.get(name, ()) for name in names) > len(names)
+
+            return {key for key in dots_by_id if all(has_majority(key, names) for names in name_sets)}
 
         self._lost_ids[site_name] = self._shown_ids[site_name] - list_permanent_ids(self._add_dots)
         self._lost_pruned_ids[site_name] = self._shown_pruned_ids[site_name] - list_permanent_ids(self._prune_dots)
+
+    def _list_quorum_name_sets(self, nodes):
+        """Q8: return the names of all hubs, of the latest installed voters, and of each later proposal."""
+        hub_names = {hub.name for hub in self._world.hubs}
+        voter_sets = [item for node in nodes for item in list_voter_sets(node.catalog.settings)]
+        installed_orders = [item.order for item in voter_sets if item.is_installed]
+        current_sets = [item for item in voter_sets if all(item.order >= order for order in installed_orders)]
+        return [hub_names, *(hub_names.intersection(item.hub_names) for item in current_sets)]
 
     def may_repeat_segment(self, site, segment_id):
         """Q6: a presuming site that has lost one of a segment's two adds cannot tell that a cursor covers the other."""
