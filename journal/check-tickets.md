@@ -47,3 +47,45 @@ The last is the documented limit of R10: caps leave space for the loss of one hu
 | 224 saves that race the prune of their ID at any hub; the prune won 140 | None stayed listed, and no file remained. |
 | Upgrades of 0.2.0 by the changelog's steps, with caps, commits, checkpoints, rejections and queued segments: 3 hubs; 6 with one down; 2. The last two had a rebuilt hub and site, and a site that was killed just after its upgrade. | Only uncommitted deliveries were `redelivered`. Cap prunes continued. |
 | `numpy_loop.py` of 0.2.0, from its checkpoint of that release, and its `curl.sh` | Both ran unchanged. |
+
+## Seed 32015
+
+It passes with `--minority-down`. Without it, the oracle demanded more than is promised. Of three hubs, `hub-1` was leaving, and every node had
+installed the voters `hub-0` and `hub-2`. Four segments were pruned on `hub-0` and `hub-1` only, and none was confirmed. The site lost its catalog,
+started from `hub-2` (Q3), and listed them. That is UP1, because [the majority is of the voters](../docs/guarantees.md#majorities).
+
+The oracle now also needs a majority of the installed voters, and of each later proposal, before it takes a record as permanent. Without a change of
+members, that is the same condition as before. Its check of confirmed prunes is unchanged. `tests/simulation/test_leaving_voters.py` has both sides:
+
+| A rebuilt site reaches only | The prune is on | Result |
+|---|---|---|
+| A voter without the prune | The other voter and the leaving hub | The site starts, and the confirmation fails. The earlier oracle reported P5. |
+| The leaving hub, without the prune | Both voters | The site waits. The mutant `Q3-voters` starts, and the oracle reports P5. |
+
+The oracle is still lenient in one case: it counts a drained hub until that is destroyed. An unconfirmed prune on two of the three remaining hubs is then not permanent.
+
+## A review of Q10
+
+The [pending opens](pending-opens.md) of `c9c36b0` made no check less strict:
+
+| Change | Why it is as strict |
+|---|---|
+| The oracle reads `has_seal` instead of any bytes in shared memory. | The file now always has a period. Without this change, the oracle would demand a proof from a site that never sealed. |
+| Three expected failures moved to `tests/safety`. | Their bodies are unchanged. |
+| A fencing test and a helper function lost a call of the successor. | The open alone must now fence. |
+| The model exempts `unordered_ids` from fencing. | They are only pending opens, which it did not have before. |
+
+**The return to a former host (HA6) is worse than in 0.2.0**, which fences the stale open R and serves its successor T. The changelog did not
+say so, and the known issue did not say that R needs no call. Both do now. In the simulator with three hubs, T committed two segments, pulled two more,
+and did one of these before the site returned. T was fenced in all 16 cases.
+
+| T's last call | R then gets | A new process with T's checkpoint gets |
+|---|---|---|
+| A confirmed commit, rewind or rejection | What that cursor lacks | Exactly what T had not learned |
+| An unconfirmed commit | The two segments again | Exactly what T had not learned |
+| An unconfirmed rejection | The rejected segment too (DC7) | Exactly what T had not learned |
+| An unconfirmed rewind | Not the two committed segments, which it skips | Exactly what T had not learned |
+| A saved publication, with the site online or cut off afterwards | That segment too, which T had not committed | Exactly what T had not learned |
+
+No saved segment was lost, and every delivery was `redelivered`. The unconfirmed rows are the documented windows, but T can no longer end them
+by its next call, as it does in 0.2.0. Only a checkpoint does.

@@ -62,4 +62,4 @@ The simulator ran before the period moved to a line of its own in the seal's fil
 
 Of 24 further seeds on the final source, **32015 fails**, and it fails in the same way without this change: a rebuilt site lists a pruned segment.
 A drain had left two voters. The prune was unconfirmed, and only one voter and the leaving hub had it. The site started from the other voter
-alone (Q3), which is UP1. The oracle's `_record_site_loss` takes a majority of all hubs as permanent, not one of the voters. It was left unchanged.
+alone (Q3), which is UP1. The oracle's `_record_site_loss` took a majority of all hubs as permanent, not one of the voters. [A review](check-tickets.md#seed-32015) corrected it.
