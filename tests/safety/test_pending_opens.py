@@ -6,6 +6,7 @@ from replayhub.errors import AgentFencedError, SiteStartingError
 from replayhub.site.agents.cursors import MAX_FENCED_SESSION_COUNT
 from replayhub.transport.messages.agent import OpenAgent
 from replayhub.transport.messages.safety import RemoveAgent
+from tests.harness import get_sorted_ids
 from tests.harness.blocking_world import MIRROR_SECONDS
 from tests.simulation.agent import AGENT_TOKEN
 
@@ -187,3 +188,40 @@ def test_removal_outlasts_the_repetition_of_a_pending_open(world):
     world.rebuild_site()
     with pytest.raises(AgentFencedError, match="was removed"):
         agent.commit()
+
+
+@pytest.mark.parametrize("should_restart", [False, True])
+@pytest.mark.parametrize("is_successor_pending", [False, True])
+def test_start_of_a_failed_open_skips_nothing_for_its_successor(world, should_restart, is_successor_pending):
+    segment_ids = world.add_segments(2)
+    restart_offline(world)
+    with pytest.raises(SiteStartingError):
+        world.open_agent(start="now", timeout=3)
+    if should_restart:
+        restart_offline(world)
+    if not is_successor_pending:
+        start_online(world)
+    successor = world.open_agent()
+    if is_successor_pending:
+        start_online(world)
+    assert get_sorted_ids(successor.pull()) == sorted(segment_ids)
+
+
+@pytest.mark.parametrize("has_pending_predecessor", [False, True])
+def test_open_that_waits_for_the_start_skips_only_for_a_new_name(world, has_pending_predecessor):
+    segment_ids = world.add_segments(2)
+    restart_offline(world)
+    replaced_agents = [world.open_agent()] if has_pending_predecessor else []
+    world.schedule(3, world.network.dropped_pairs.clear)
+    agent = world.open_agent(start="now")
+    assert get_sorted_ids(agent.pull()) == (sorted(segment_ids) if has_pending_predecessor else [])
+    check_owner(agent, *replaced_agents)
+    assert not world.site.query("SELECT key FROM node_state WHERE key GLOB 'pending_opens/*'")
+
+
+def test_pending_open_of_an_existing_name_fences_whatever_its_start(world):
+    world.open_agent()
+    replaced_agent = roll_back_across_a_start(world)
+    successor = world.open_agent(start="now")
+    start_online(world)
+    check_owner(successor, replaced_agent)

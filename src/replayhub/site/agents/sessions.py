@@ -140,10 +140,11 @@ class Sessions:
                     if item.token_hash not in revoked_hashes and not cursor.has_retired(item.session_id)
                 ]
                 await self._pending_opens.replace_opens(name, opens)
-                if opens and self._pending_opens.is_current(opens[-1]):
-                    start = next(filter(self._pending_opens.is_current, opens)).start
+                # P3: an open that would skip segments waits for its retry, because its call may have failed instead.
+                skips_segments = self._is_new_name(name) and all(item.start != "all" for item in opens)
+                if opens and self._pending_opens.is_current(opens[-1]) and not skips_segments:
                     with contextlib.suppress(AgentFencedError, LimitExceededError):  # The process's retry gets it.
-                        await self._apply_open(OpenAgent(name, opens[-1].session_id, start, was_pending=True))
+                        await self._apply_open(OpenAgent(name, opens[-1].session_id, "all", was_pending=True))
                 elif opens:
                     await self._fence_predecessors(cursor, opens)
                 self._pending_opens.due_names.remove(name)
@@ -218,7 +219,7 @@ class Sessions:
             raise self._create_fenced_error(request.agent)
         if request.checkpoint:
             committed = await self._import_checkpoint(request.agent, request.checkpoint)
-        elif request.agent in self._cursors.by_agent or self._cursors.has_lost_cursor(request.agent):
+        elif not self._is_new_name(request.agent):
             committed = cursor.committed  # P3: `start` would make an agent whose cursor was lost skip segments.
         else:
             committed = await self._select_skipped(request.start)
@@ -248,6 +249,9 @@ class Sessions:
             delivered=delivered,
             session=Session(request.session),
         )
+
+    def _is_new_name(self, agent_name: str) -> bool:
+        return not (agent_name in self._cursors.by_agent or self._cursors.has_lost_cursor(agent_name))
 
     def _revise_cursor(self, cursor: Cursor) -> Cursor:
         return cursor.with_tickets(revision=self._create_ticket())
