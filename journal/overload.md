@@ -4,7 +4,7 @@
 goodput, starved saves, tiny segments behind a large one, growing memory, or errors.
 
 **Answer.** No run lost, repeated or corrupted a segment, and memory stayed bounded. Two things gave way: saves starved on slow hub
-links, which is fixed, and tiny downloads wait behind a large one, which is the known issue OL1.
+links, which is fixed, and tiny downloads wait behind a large one, which [mixed-sizes](mixed-sizes.md) fixed later (OL1).
 
 ## Method
 

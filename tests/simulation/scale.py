@@ -29,6 +29,8 @@ PROPORTIONAL_CONSTANTS = [
     "node.fetcher.TYPICAL_SEGMENT_BYTES",
     "site.delivery.prefetch.INITIAL_BYTES_PER_SECOND",
     "node.meters.MIN_SAMPLE_BYTES",
+    "node.range_downloader.MIN_MEASURING_FILE_BYTES",
+    "node.range_downloader.MEASURING_BYTES",
     "node.range_uploader.DECODING_BYTES_PER_SECOND",
     "hub.replication.partial_uploads.MAX_BACKLOG_BYTES",
     "hub.replication.partial_uploads.MAX_CLIENT_BUFFERED_BYTES",

@@ -306,3 +306,25 @@ def test_waits_and_refusals_at_a_hub_reduce_the_requests_but_not_their_size():
     driver.fail_ranges(Failure.BUSY)
     driver.submit_events(delay_seconds=0.3)
     assert [part.stop - part.start for part in driver.list_ranges()] == [LONG_RANGE_BYTES]
+
+
+@pytest.mark.parametrize(("priority", "min_share", "max_share"), [(Priority.PREFETCH, 0.3, 0.6), (Priority.MOVE, 0, 0)])
+def test_backlog_of_small_files_takes_about_half_of_the_link_from_a_large_file(priority, min_share, max_share):
+    driver, sizes = Driver(), {"large": 2_000_000_000} | dict.fromkeys(range(1000), 50_000)
+    driver.submit_events(create_transfer("large", size=sizes["large"], priority=Priority.PULL, hubs=HUBS[:1]))
+    driver.submit_events(*(create_transfer(key, size=50_000, priority=priority, hubs=HUBS[:1]) for key in range(1000)))
+    byte_counts = {True: 0, False: 0}  # By whether the file is small.
+    for _ in range(400):
+        part = driver.list_ranges()[0]
+        byte_counts[part.key != "large"] += part.stop - part.start
+        completion = RangeCompleted(part.id, Version("etag", sizes[part.key]))
+        driver.submit_events(completion, delay_seconds=(part.stop - part.start) / 10e6)
+    assert min_share <= byte_counts[True] / sum(byte_counts.values()) <= max_share
+
+
+def test_small_file_gets_the_first_room_that_a_large_download_frees():
+    driver = Driver()
+    for key, size in (("large", SIZE), ("small", 4000)):
+        driver.submit_events(create_transfer(key, size=size, priority=Priority.PULL))
+    driver.complete_ranges()
+    assert driver.list_ranges()[0].key == "small"

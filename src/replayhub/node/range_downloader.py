@@ -43,6 +43,8 @@ CHECK_INTERVAL_SECONDS = 0.05
 WHOLE_FILE_SECONDS = 600.0  # After a proxy has ignored `Range`, downloads request whole files for this long.
 WHOLE_FILE_PASS_COUNT = 2
 MAX_PAUSED_WINDOW_BYTES = 4 * 1024 * 1024  # That of a link of 160 Mbit/s.
+MIN_MEASURING_FILE_BYTES = 128 * 1024 * 1024  # From this size on, a download measures the link before it pauses.
+MEASURING_BYTES = 16 * 1024 * 1024  # On a fast link, they open the smallest window beyond MAX_PAUSED_WINDOW_BYTES.
 CATCH_UP_DELAY_SECONDS = 0.45
 MIN_CATCH_UP_BYTES_PER_SECOND = 30e6  # A slower link needs so little of its peers that it is full anyway.
 
@@ -171,7 +173,13 @@ class RangeDownloader:
                     raise select_error(list(download.errors.values()))
 
     def _should_pause(self, download: SegmentDownload) -> bool:
-        """On a fast link, the window's queue is short, and an upload is slow for another reason."""
+        """On a fast link, the window's queue is short, and an upload is slow for another reason.
+
+        Small files leave the window small on any link, and a paused download cannot open it. So a huge one, for which
+        the measurement is a small part of its bytes, first receives MEASURING_BYTES.
+        """
+        if download.size >= MIN_MEASURING_FILE_BYTES and download.accepted_bytes < MEASURING_BYTES:
+            return False
         return self.planner.links[Direction.DOWNLOAD].window_bytes < MAX_PAUSED_WINDOW_BYTES and download.is_suspended
 
     async def _wait_for_step(self, download: SegmentDownload) -> Step:

@@ -3,6 +3,7 @@
 from replayhub.transfer.blocks import create_mask, select_even_run, select_first_run
 from replayhub.transfer.events import (
     Direction,
+    Priority,
 )
 from replayhub.transfer.flow_control import (
     BLOCK_BYTES,
@@ -99,6 +100,8 @@ class RangeAssigner:
         link, queue = self._ranges.links[direction], self._ranges.queues[direction]
         if not queue:
             return
+        if 0 < link.large_transfer_count < len(queue):
+            self._assign_small_files(link, queue)
         if direction is Direction.DOWNLOAD:
             for transfer in self.relay_fills:
                 if blocks := transfer.unassigned & transfer.own_blocks:
@@ -121,6 +124,21 @@ class RangeAssigner:
         self._ranges.wake_at(link.send_time)
         for route in link.routes.values():
             self._ranges.wake_at(route.retry_time)
+
+    def _assign_small_files(self, link: Link, queue: list[Transfer]) -> None:
+        """Let small files overtake large ones, by the bytes of one range after each range of a large file.
+
+        Otherwise they would wait for the whole of a large file. The limit leaves it about half of the link.
+        """
+        open_routes = self._list_open_routes(link)
+        for transfer in queue:
+            if not open_routes or link.overtaking_bytes >= link.get_range_bytes() or transfer.priority is Priority.MOVE:
+                return
+            if not transfer.is_large and transfer.unassigned and not open_routes.isdisjoint(transfer.usable_hubs):
+                outstanding_bytes = link.outstanding_bytes
+                self._assign_blocks(transfer)
+                link.overtaking_bytes += link.outstanding_bytes - outstanding_bytes
+                open_routes = self._list_open_routes(link)
 
     def _list_open_routes(self, link: Link) -> set[Route]:
         if not link.has_room(self._ranges.now):

@@ -12,7 +12,10 @@ class Direction(enum.Enum):
 
 
 class Priority(enum.IntEnum):
-    """A lower value is served first. Transfers of one priority are served in the order in which they were added."""
+    """A lower value is served first. Transfers of one priority are served in the order in which they were added.
+
+    Except with MOVE, a small file may overtake large ones (`RangeAssigner._assign_small_files`).
+    """
 
     SAVE = enum.auto()  # Includes second copies.
     RESTORATION = enum.auto()

@@ -189,6 +189,7 @@ class Link:
     send_time: float = -math.inf  # The earliest time at which `rate_limit` allows a request.
     exploration_time: float = -math.inf  # The earliest time of a probe of an alternative to a slow hub.
     large_transfer_count: int = 0
+    overtaking_bytes: int = 0  # Of the small files that were assigned first since the latest range of a large file.
     routes: dict[str, Route] = field(default_factory=dict)
 
     def get_route(self, peer: str, round_trip_seconds: float) -> Route:

@@ -65,6 +65,8 @@ class OutstandingRanges:
         request.byte_count += stop - start
         route.outstanding_bytes += stop - start
         link.record_request(now, stop - start)
+        if transfer.is_large:
+            link.overtaking_bytes = 0
         is_commit = transfer.is_upload and stop - start in (0, size)
         timeout_seconds = transfer.get_timeout_seconds(link, route, stop - start, rival, now) + route.wait_seconds
         attempt = Attempt(
