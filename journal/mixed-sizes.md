@@ -33,3 +33,22 @@ In the simulator (`tests/simulation/test_mixed_sizes.py`), with links of 1 Gbit/
 | Slowest of several tiny segments beside a download of 1 GB, from publication to the cache | 1 | 7.0 s | 0.28 s |
 | The same beside an upload of 250 MB at 125 Mbit/s | 1 | 7.7 s | 0.32 s |
 | A download of 250 MB beside a long upload, after only tiny segments | 2 | Suspended | Completes |
+
+With real processes, one run of each version on four cores of a saturated machine (load average 70 to 100 on 32 cores), so only the large differences count:
+
+```
+python -m benchmarks.rounds local --profile mixed_sizes --scale 0.1 --hubs 3 --sites 5 --agents 10 \
+    --hub-egress "3400 Mbit/s" --segments-per-hour 9000 --duration 50s --seed 1
+```
+
+| Seconds, p50 / p99 | Before | After |
+|---|---|---|
+| Tiny, until saved | 0.13 / 6.6 | 0.08 / 0.36 |
+| Tiny, from the save to half of the sites | 0.69 / 32 | 0.07 / 0.38 |
+| Tiny, to the last site | 30 / 65 | 0.17 / 5.1 |
+| The two huge ones, to the last site | 34 and 67 | 35 and 62 |
+| Turnaround of tiny rounds, which needs the huge ones too (bound 0.39 / 53) | 0.44 / 57 | 0.11 / 52 |
+| The same, not counting the huge ones | 0.40 / 57 | 0.11 / 25 |
+
+Two tails were not traced. The 5.1 s are probably the suspension during an upload. The 25 s are probably agents whose previous pull still waits for a huge
+segment: a pull includes only what was listed at its start. The change was not run at full size.
