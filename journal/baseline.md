@@ -84,6 +84,59 @@ A whole run, with its start-up, took 160 to 165 s of CPU time against 127 to 141
 and the median hand-over about twice as long. So either the extra work saturates the cores, or a save now waits for the scheduler
 more often. Neither has been profiled.
 
+## The baseline, 0.2.0 and 0.3.0
+
+The baseline's harness drove all three releases, through `PYTHONPATH`, on an idle 32-core AMD EPYC VM over loopback, with random bytes
+and no relays. 0.3.0 is 9106c1e. Each of the new seeds 7110, 7120 and 7130 ran every release, in a rotating order. The commands are the first
+two under [Set-ups](#set-ups), with `--runs 1`, and `--duration 15s` for 40 MB and `12s` for 100 kB. No run was void, and no round unfinished.
+
+| Milliseconds, by seed | Baseline | 0.2.0 | 0.3.0 |
+|---|---|---|---|
+| 40 MB: turnaround, p50 of 24 to 28 rounds | 377, 286, 289 | 299, 240, 239 | **232, 177, 196** |
+| The slowest round | 880, 470, 660 | 679, 327, 466 | **520**, 338, **372** |
+| (a) saved, p50 | 377, 286, 289 | 299, 205, 203 | 232, 177, 196 |
+| Pull and commit, p50 | **17, 16, 14** | 219, 195, 148 | 125, 101, 116 |
+| CPU seconds of the whole run | 54, 44, 47 | 91, 53, 54 | 64, 53, 58 |
+| 100 kB: turnaround, p50 of 142 to 144 rounds | **59, 61, 63** | 170, 207, 210 | 72, 76, 73 |
+| p99 | **98, 92, 133** | 621, 545, 580 | 146, 176, 255 |
+| (a) saved, p50 | 59, 61, 63 | 87, 109, 102 | 70, 76, 71 |
+| Pull and commit, p50 | 30, 29, 32 | 250, 256, 246 | 52, 50, 54 |
+| CPU seconds of the whole run | 122, 121, 126 | 243, 226, 231 | 173, 170, 179 |
+
+- With 40 MB, 0.3.0's median round takes 0.62 to 0.68 of the baseline's time, and 0.74 to 0.82 of 0.2.0's.
+- With 100 kB, it is 2.4 to 2.9 times as fast as 0.2.0, but **16 to 24% slower than the baseline, and 1.5 to 1.9 times as slow at p99**.
+  A run needs about 40% more CPU time than the baseline's, including the start of 46 nodes and 150 agents.
+- **A complete pull of 40 MB segments takes 6 to 8 times as long as the baseline's.** Neither gap was profiled.
+
+## Other stores, 0.3.0
+
+[Comparison](../docs/comparison.md) has the commands and the medians, and [the earlier measurements](earlier-measurements.md#other-stores-before-010)
+the figures that it had before. The machine was the same kind, with random bytes and no relays. The transfers ran at eecd97d.
+
+| Each run | Save, ms | 100 kB, ms | 8 writers, MB/s | Behind readers, ms | Readers, MB/s | Refused reads |
+|---|---|---|---|---|---|---|
+| replayhub, PUT | 96, 104, 102 | 13, 16, 16 | 601, 622, 677 | 251, 239, 207 | 1,387, 1,723, 1,759 | 164, 123, 105 |
+| replayhub, `publish` | 125, 131, 140 | 24, 26, 29 | 531, 565, 539 | 434, 400, 422 | 1,497, 1,579, 1,524 | 123, 113, 115 |
+| Garage | 210, 192 | 96, 52 | 498, 508 | 241, 268 | 713, 876 | 0 |
+| SeaweedFS | 151, 156 | 4.5, 4.1 | 875, 844 | 395, 433 | 4,618, 4,769 | 0 |
+
+The peers' first run ended when Garage answered one of the 8 writers with 503. Three durable writes took 24 to 59 ms.
+**A save behind readers is slower than before 0.1.0**, when a PUT took 95 ms and `publish` 138, while the readers now get 1.8 times as much.
+Those were other machines, and the cause was not isolated. NATS and nginx were not measured again.
+
+| Turnaround at 9106c1e, ms, seeds 7201 to 7203 | p50 | Slowest of 18, 16 and 17 rounds |
+|---|---|---|
+| replayhub | 767, 988, 791 | 2,790, 2,426, 1,969 |
+| Garage with mirrors | 1,118, 876, 1,137 | 2,865, 3,072, 2,042 |
+| SeaweedFS with mirrors | 666, 619, 785 | 1,641, 1,570, 1,878 |
+| Bound | 320 | 571, 474, 541 |
+
+Hubs had 907 Mbit/s of egress. So replayhub is not twice as fast as either peer here: SeaweedFS was faster in every run.
+
+SeaweedFS's conditions changed for these runs. Each storage node is a data center, which its sites' filers prefer. With compressible payloads,
+agents compress with replayhub's zstd settings, because plain level 1 shrinks `crop_int16` only 8.3 times. Each request to a filer uses a new connection:
+a filer that had served one slow request answered 404, with `context canceled` in its log, to all later listings on that connection.
+
 ## Calls and commands, 0.2.0 against 0.3.0
 
 `python -m benchmarks.interfaces --runs 2` ran three times for each release, alternately, on an idle 32-core AMD EPYC VM, with random

@@ -230,7 +230,7 @@ Nor was the storm run behind a fair queue such as fq_codel, or a policer that dr
 
 ## Other stores, before 0.1.0
 
-[Comparison](../docs/comparison.md) has the summary and the stores' configurations.
+[Comparison](../docs/comparison.md) has today's figures. NATS 2.10.27 ran with `sync_interval: always`, a quorum of 3 and pipelined 1 MiB chunks.
 
 | Figure | Target | Result |
 |---|---|---|
@@ -386,7 +386,7 @@ commits ([trace](small-save-latency.md)).
 | Saved until listed, p99 | 0.5 s | 0.23 s | Met |
 | WAN bytes per unique byte, worst site | 1.05 | 1.000 | Met |
 | Delay added by a failing hub | 2 s | 0.3 to 1.0 s, and 2.1 s after a kill | Missed for the kill |
-| One save on one machine | 2 times three durable writes | See [Comparison](../docs/comparison.md#transfers) | Missed |
+| One save on one machine | 2 times three durable writes | See [above](#other-stores-before-010) | Missed |
 
 At 1 Gbit/s, 40 MB needs 0.32 s, and a save's round trips about 0.15 s more. Beside the load, a plain transfer over one hop already
 had a p99 of 1.58 s, and a save waits for the slower of two hops.

@@ -68,7 +68,7 @@ def wait_for_port(port: int) -> None:
 def find_program(name: str) -> str:
     if path := shutil.which(name):
         return path
-    raise click.ClickException(f"{name} is not on PATH. docs/comparison.md says how to install it.")
+    raise click.ClickException(f"{name} is not on PATH. Install it from conda-forge or your distribution.")
 
 
 @dataclass
