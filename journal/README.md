@@ -16,5 +16,5 @@ time, and later files can supersede it. The [manual](../README.md#documentation)
 | Learners | [bounded-pulls](bounded-pulls.md), [agent-needs](agent-needs.md), [own-segments](own-segments.md), [client-consistency](client-consistency.md), [buffer-checkpoints](buffer-checkpoints.md), [sampling-index](sampling-index.md), [adapter-costs](adapter-costs.md) |
 | Security and data safety | [credentials](credentials.md), [withdrawn-access](withdrawn-access.md), [connection-limit](connection-limit.md), [untrusted-responses](untrusted-responses.md), [export-control](export-control.md), [discard-order](discard-order.md) |
 | Monitoring | [egress-and-monitoring](egress-and-monitoring.md), [lag-and-usage](lag-and-usage.md) |
-| Tests and checks | [black-box-check](black-box-check.md), [simulator-findings](simulator-findings.md), [simulated-transfers](simulated-transfers.md), [process-test-findings](process-test-findings.md), [review-findings](review-findings.md), [restored-tests](restored-tests.md), [check-0.3.0](check-0.3.0.md), [promise-check](promise-check.md), [release-check](release-check.md), [check-data-path](check-data-path.md), [check-transfers](check-transfers.md), [check-majority-starts](check-majority-starts.md), [check-tickets](check-tickets.md), [final-check-0.2.0](final-check-0.2.0.md) |
+| Tests and checks | [black-box-check](black-box-check.md), [simulator-findings](simulator-findings.md), [simulated-transfers](simulated-transfers.md), [process-test-findings](process-test-findings.md), [review-findings](review-findings.md), [restored-tests](restored-tests.md), [check-0.3.0](check-0.3.0.md), [promise-check](promise-check.md), [release-check](release-check.md), [check-data-path](check-data-path.md), [check-transfers](check-transfers.md), [check-majority-starts](check-majority-starts.md), [check-tickets](check-tickets.md), [check-final-changes](check-final-changes.md), [final-check-0.2.0](final-check-0.2.0.md) |
 | Bugs | [bugs/](bugs) has one file for each bug, and [open-leads](open-leads.md) the untested suspicions. |

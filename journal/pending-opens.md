@@ -22,6 +22,8 @@ A pending open is stored with the evidence of its age, and fences only what prov
 | Its position on the disk | The earlier stored opens precede it. | The report names those as *retired*, like the applied ones. Their repetition is fenced. |
 | The request's `was_pending`, for an open that the site lacks | It precedes all opens that this site process received first. | It is fenced if there is one. |
 
+An open that would skip segments of a new name is never applied by the start, because [its call may have failed](check-final-changes.md#findings).
+
 A repeated open now keeps the ticket that the start gave it. With a new one, it fenced a successor whose open the site had lost.
 
 ## Rejected on paper
