@@ -26,6 +26,7 @@ PROPORTIONAL_CONSTANTS = [
     "transport.segment_sender.MAX_NATIVE_BYTES",
     "store.incoming.MAX_AWAITED_BYTES",
     "transfer.state.SMALL_FILE_BYTES",
+    "transfer.state.MEDIUM_FILE_BYTES",
     "node.fetcher.TYPICAL_SEGMENT_BYTES",
     "site.delivery.prefetch.INITIAL_BYTES_PER_SECOND",
     "node.meters.MIN_SAMPLE_BYTES",

@@ -213,11 +213,11 @@ def test_refusals_fail_a_transfer_only_after_a_long_time():
     assert MAX_BUSY_SECONDS < driver.now < 2 * MAX_BUSY_SECONDS
 
 
-def count_upload_requests(driver, key, round_trip_seconds, delay_seconds):
-    """Upload 4 MB, of which each round of ranges takes the round trip and `delay_seconds`."""
+def count_upload_requests(driver, key, round_trip_seconds, delay_seconds, size=4_000_000, **fields):
+    """Upload `size` bytes. Each round of ranges takes the round trip and `delay_seconds`."""
     driver.requests.clear()
     hubs = (Peer("a", round_trip_seconds),)
-    driver.submit_events(create_transfer(key, Direction.UPLOAD, 4_000_000, hubs=hubs))
+    driver.submit_events(create_transfer(key, Direction.UPLOAD, size, hubs=hubs, **fields))
     while key not in driver.results:
         driver.complete_ranges(delay_seconds=round_trip_seconds + delay_seconds)
     return sum(part.start < part.stop for request in driver.requests for part in request.ranges)
@@ -234,6 +234,34 @@ def test_upload_returns_to_short_ranges_after_its_connections_slow_down():
     driver = Driver()
     request_counts = [count_upload_requests(driver, key, 0.001, 0.005 if key < 5 else 0.08) for key in range(15)]
     assert (request_counts[4], request_counts[-1]) == (2, 6)
+
+
+@pytest.mark.parametrize(
+    ("round_trip_seconds", "decoding_seconds", "expected_count"), [(0.001, 0.0, 1), (0.02, 0.0, 4), (0.001, 0.2, 4)]
+)
+def test_medium_upload_is_one_request_only_if_it_is_fast_and_uncompressed(
+    round_trip_seconds, decoding_seconds, expected_count
+):
+    driver = Driver()
+    request_counts = [
+        count_upload_requests(driver, key, round_trip_seconds, 0.008, 1_000_000, decoding_seconds=decoding_seconds)
+        for key in range(3)
+    ]
+    assert request_counts == [4, expected_count, expected_count]
+
+
+def test_medium_upload_returns_to_short_ranges_after_a_slowdown():
+    driver = Driver()
+    delays = [0.008] * 2 + [0.04] * 6
+    request_counts = [count_upload_requests(driver, key, 0.001, delay, 1_000_000) for key, delay in enumerate(delays)]
+    assert (request_counts[1], request_counts[-1]) == (1, 4)
+
+
+def test_rate_of_medium_uploads_does_not_lengthen_the_ranges_of_a_large_one():
+    driver = Driver()
+    count_upload_requests(driver, "medium", 0.001, 0.008, 1_000_000)
+    driver.submit_events(create_transfer(direction=Direction.UPLOAD, size=6_000_000, hubs=HUBS[:1]))
+    assert 0 < max(part.stop - part.start for part in driver.list_ranges()) < RANGE_BYTES / 2
 
 
 def test_full_ranges_respect_the_rate_limit():

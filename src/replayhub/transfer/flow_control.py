@@ -67,6 +67,7 @@ class Route:
     request_limit: float = MAX_REQUEST_COUNT
     wait_seconds: float = 0.0  # The longest recent wait at the peer.
     connection_bytes_per_second: float = 0.0  # The highest recent rate of one uploaded range, with its round trip.
+    file_bytes_per_second: float = 0.0  # The highest recent rate of a medium upload, over all of its connections.
     is_measured: bool = False
     is_saturated: bool = False  # The latest sample found a queue, so the window is more than a lower bound.
     saturation_time: float = -math.inf
@@ -93,15 +94,18 @@ class Route:
         return self.bytes_per_second * TARGET_DELAY_SECONDS < RANGE_BYTES
 
     @property
-    def has_fast_connections(self) -> bool:
-        """Whether an upload should use full ranges. The window follows a slowdown sooner than the highest rate does."""
-        is_open = min(self.window_bytes, self.slow_start_bytes) >= MIN_REQUEST_COUNT * RANGE_BYTES
-        return is_open and self.connection_bytes_per_second * FAST_RANGE_SECONDS >= RANGE_BYTES
-
-    @property
     def is_busy(self) -> bool:
         """Whether this node's recent ranges have waited at the peer."""
         return self.wait_seconds > TARGET_WAIT_SECONDS / 4
+
+    def allows_full_ranges(self, *, is_medium_upload: bool) -> bool:
+        """Return whether an upload should use full ranges. The window follows a slowdown sooner than the rates do.
+
+        The short ranges of a medium upload mostly measure the cost of a request, so its total rate counts too.
+        """
+        is_open = min(self.window_bytes, self.slow_start_bytes) >= MIN_REQUEST_COUNT * RANGE_BYTES
+        rate = max(self.connection_bytes_per_second, self.file_bytes_per_second if is_medium_upload else 0.0)
+        return is_open and rate * FAST_RANGE_SECONDS >= RANGE_BYTES
 
     def is_negligible(self, max_window_bytes: float) -> bool:
         """Return whether this peer would add little to the rate of the fastest one, and only delay a file's end."""
@@ -140,6 +144,9 @@ class Route:
     def record_connection_rate(self, bytes_per_second: float) -> None:
         self.connection_bytes_per_second = max(bytes_per_second, 0.8 * self.connection_bytes_per_second)
 
+    def record_file_rate(self, bytes_per_second: float) -> None:
+        self.file_bytes_per_second = max(bytes_per_second, 0.8 * self.file_bytes_per_second)
+
     def record_wait(self, wait_seconds: float) -> None:
         """Add up to one request after a short wait, and remove up to one after a long one."""
         change = max(-1.0, 1 - wait_seconds / TARGET_WAIT_SECONDS)
@@ -156,7 +163,8 @@ class Route:
 
     def mark_suspect(self, now: float) -> None:
         if not self.is_suspect:
-            self.is_suspect, self.is_measured, self.connection_bytes_per_second = True, False, 0.0
+            self.is_suspect, self.is_measured = True, False
+            self.connection_bytes_per_second = self.file_bytes_per_second = 0.0
             self.probe_time = now + self.backoff_seconds
 
     def record_probe(self, now: float) -> None:

@@ -204,6 +204,7 @@ class Planner:
             transfer.is_upload and attempt.byte_count > INITIAL_RANGE_BYTES
         ):  # A shorter range fits into a shaper's burst.
             route.record_connection_rate(attempt.byte_count / (delay_seconds + route.round_trip_seconds))
+        transfer.record_file_rate(attempt, now - wait_seconds)
         # An upload's last ranges are faster only because no new ones share the link with them.
         is_draining = transfer.is_upload and not any(other.unassigned for other in self.queues[Direction.UPLOAD])
         if is_draining and route.is_saturated and link.target_seconds / 2 < own_seconds < link.target_seconds:

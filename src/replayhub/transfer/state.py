@@ -23,6 +23,7 @@ from replayhub.transfer.flow_control import (
 from replayhub.transfer.rendezvous import Rendezvous
 
 SMALL_FILE_BYTES = 512 * 1024  # Up to this size, a file is one range, which may be batched and uses no relay.
+MEDIUM_FILE_BYTES = 5 * 1024 * 1024  # A larger upload has ranges that are long enough to measure one connection.
 DIVERSION_SECONDS = 0.5  # A younger transfer waits for its preferred peers, which keeps traffic within the region.
 MAX_FAILURE_COUNT = 3  # Successive failures of a hub while the transfer makes no progress.
 # More ranges would all end together, and a hub forwards only bytes in order. Fewer need larger congestion windows.
@@ -154,6 +155,20 @@ class Transfer:
     def is_small(self) -> bool:
         return self.leader.version.size <= SMALL_FILE_BYTES
 
+    @property
+    def is_medium_upload(self) -> bool:
+        """A compressed file is none: its hubs decode the first ranges while the others arrive."""
+        size = self.leader.version.size
+        return self.is_upload and not self.decoding_seconds and SMALL_FILE_BYTES < size <= MEDIUM_FILE_BYTES
+
+    def record_file_rate(self, attempt: Attempt, end_time: float) -> None:
+        """Sample the rate of a medium upload, from its start until `attempt` had reached its hub at `end_time`."""
+        byte_count = self.leader.sent_blocks.get(attempt.route, 0).bit_count() * BLOCK_BYTES + attempt.byte_count
+        # Fewer bytes may fit into a shaper's burst.
+        if self.is_medium_upload and byte_count > SMALL_FILE_BYTES and end_time > self.start_time:
+            # More bytes than RANGE_BYTES would hide a round trip above FAST_RANGE_SECONDS.
+            attempt.route.record_file_rate(min(byte_count, RANGE_BYTES) / (end_time - self.start_time))
+
     def get_order(self) -> tuple[int, int]:
         """A late prefetch has more weight at a hub, but here it must not overtake one that began earlier."""
         return Priority.PREFETCH if self.priority is Priority.LATE_PREFETCH else self.priority, self.sequence
@@ -200,7 +215,8 @@ class Transfer:
             return 0 if request_count else max_bytes
         if request_count >= UPLOAD_REQUEST_COUNT:
             return 0
-        if route.has_fast_connections:  # Files of a few MB do not open the link's window to MIN_REQUEST_COUNT ranges.
+        if route.allows_full_ranges(is_medium_upload=self.is_medium_upload):
+            # Files of a few MB do not open the link's window to MIN_REQUEST_COUNT ranges.
             return min(RANGE_BYTES, link.window_bytes, link.rate_limit * TARGET_DELAY_SECONDS)
         # Alignment splits some ranges, and a file of a few MB should still need only one round trip.
         share_bytes = self.leader.version.size / (UPLOAD_REQUEST_COUNT - 2) + BLOCK_BYTES
