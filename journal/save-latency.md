@@ -192,7 +192,7 @@ No change was tuned on these sizes. The 32-core machine was idle, and the versio
 | Readable at another site, 0.2.0 | 42, 47, 50 | 55, 43, 50 | 75, 64, 65 | 136, 113, 108 | 365, 303, 291 |
 | Readable, now | 46, 47, 50 | 60, 46, 56 | 92, 78, 73 | 143, 122, 124 | 430, 336, 320 |
 
-**2.5 MB still misses the target of 5%, by 5 to 11%.** It was not traced. Its short ranges may be too slow to show a fast connection.
+**2.5 MB was 5 to 11% slower here, against a target of 5%.** [A later change](#medium-uploads) halved that gap.
 **A segment is also readable 5 to 23% later than in 0.2.0**, from 250 kB on. 40 MB saved in 145, 154 and 154 ms, against 148, 153 and 153.
 Before the header's change, on a host that made the machine wait for its CPUs, 3, 7 and 33 MB were -7 to 5%, 4 to 14% and 0 to 13% slower than in 0.2.0.
 
@@ -205,6 +205,34 @@ Before the header's change, on a host that made the machine wait for its CPUs, 3
 
 *Not kept:* `experiments/sendfile_page_loading.patch` loads a replica's pages with `sendfile` to `/dev/null`, without a buffer. Page faults fell from 8,100-9,200 to 2,500-2,700
 for 40 MB. All nodes took 1,046, 747 and 765 ms of CPU time instead of 1,030, 932 and 920, and saves were no faster. It needs a test on file systems without `splice`.
+
+## Medium uploads
+
+**Cause.** A trace of 2.5 MB showed eight requests on the second hop for many saves in a row. A short range's duration is mostly the cost of its request,
+so it often failed the test for a fast connection, and the ranges stayed short. A file of 1 MB had no range above 256 KiB, and so gave no sample at all.
+
+**Change.** An uncompressed upload of 0.5 to 5 MiB also samples its total rate, from its start, with at most 2 MiB counted. Only such uploads read that rate.
+A hop then takes one to three requests. The first version counted all bytes, and a planner test found that a round trip of 60 ms then passed.
+
+| Saved, ms: idle, six runs of 21 saves, in turns | 900 kB | 2.5 MB | 4.4 MB |
+|---|---|---|---|
+| 0.2.0 | 42.4, 38.0, 42.3, 34.5, 36.7, 37.3 | 44.9, 45.8, 49.3, 41.7, 40.1, 42.8 | 51.8, 55.5, 55.3, 46.3, 48.1, 53.4 |
+| Before | 44.4, 42.1, 45.8, 38.2, 37.7, 41.3 | 50.2, 48.8, 53.8, 47.9, 42.5, 47.9 | 51.1, 53.9, 58.0, 46.8, 47.8, 54.3 |
+| Now | 43.0, 39.0, 44.6, 36.8, 34.8, 38.2 | 45.0, 48.2, 49.6, 43.8, 41.8, 47.6 | 51.9, 52.7, 57.7, 47.1, 50.2, 51.3 |
+| Medians against 0.2.0: before, now | +11%, +3% | +10%, **+5.6%** | 0%, -2% |
+
+**2.5 MB is at the target's edge, and not clearly within it.** The medians differ by 5.6%, the means by 4.3%, and single runs by 0 to 11%. The change was traced on
+1 and 2.5 MB, so only the other sizes are new. Three earlier runs were on a host that made the machine wait for its CPUs. One timed out, and these are the others:
+
+| Saved, ms | 700 kB | 1.5 MB | 2.5 MB | 3.3 MB | 4.8 MB |
+|---|---|---|---|---|---|
+| 0.2.0 | 37.8, 45.6 | 41.5, 46.8 | 49.2, 50.1 | 65.9, 48.5 | 65.3, 55.6 |
+| Before | 39.7, 48.7 | 47.9, 55.2 | 53.5, 55.1 | 73.4, 54.1 | 65.0, 54.9 |
+| Now | 40.8, 47.4 | 42.1, 47.1 | 46.6, 50.1 | 65.6, 48.4 | 72.2, 56.5 |
+| *Not kept:* also hash up to 5 MiB on the event loop | 40.5, 42.2 | 43.0, 46.4 | 50.8, 51.4 | 62.5, 49.7 | 68.2, 56.0 |
+
+With `--regions`, in one busy run, 1 MB saved in 130 instead of 131 ms, and 3 MB in 163 instead of 162. They were readable after 245 and 285 ms instead of 215 and 267. That run was not repeated.
+*Not kept:* holding back the header's own range until more bytes have arrived, 48.9 against 48.8 ms for 2.5 MB (busy).
 
 ## Saves a second
 
