@@ -48,6 +48,12 @@ The last is the documented limit of R10: caps leave space for the loss of one hu
 | Upgrades of 0.2.0 by the changelog's steps, with caps, commits, checkpoints, rejections and queued segments: 3 hubs; 6 with one down; 2. The last two had a rebuilt hub and site, and a site that was killed just after its upgrade. | Only uncommitted deliveries were `redelivered`. Cap prunes continued. |
 | `numpy_loop.py` of 0.2.0, from its checkpoint of that release, and its `curl.sh` | Both ran unchanged. |
 
+## Simulator seeds with a minority down
+
+At `857259d`, before the oracle's correction below, **1,600 seeds passed and none failed**: 40,000 to 41,499 and 42,000 to 42,099, with
+`python -m tests.simulation --minority-down`. Two of six hubs stay down throughout the faults, and return for the last checks. The runs had 5,335 rollbacks,
+1,980 restored and 2,253 wiped disks, 80,213 saves, and 5,431 complete reads after a confirmed prune. The aim was 2,000 seeds, but each took about 10 CPU seconds.
+
 ## Seed 32015
 
 It passes with `--minority-down`. Without it, the oracle demanded more than is promised. Of three hubs, `hub-1` was leaving, and every node had
