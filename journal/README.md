@@ -6,7 +6,7 @@ time, and later files can supersede it. The [manual](../README.md#documentation)
 | Topic | Files |
 |---|---|
 | Overall design | [design-review](design-review.md), [process-model](process-model.md), [protocol-without-io](protocol-without-io.md), [storage-assumptions](storage-assumptions.md), [transport-assumptions](transport-assumptions.md) |
-| Measurements of the whole system | [peak-benchmark](peak-benchmark.md), [full-size-transfers](full-size-transfers.md), [growth-run](growth-run.md), [overload](overload.md), [scale-figures](scale-figures.md), [baseline](baseline.md), [earlier-measurements](earlier-measurements.md), [learning-experiment](learning-experiment.md), [soak](soak.md) |
+| Measurements of the whole system | [peak-benchmark](peak-benchmark.md), [full-size-transfers](full-size-transfers.md), [growth-run](growth-run.md), [final-figures](final-figures.md), [overload](overload.md), [scale-figures](scale-figures.md), [baseline](baseline.md), [earlier-measurements](earlier-measurements.md), [learning-experiment](learning-experiment.md), [soak](soak.md) |
 | Saves and uploads | [write-path](write-path.md), [save-latency](save-latency.md), [small-save-latency](small-save-latency.md), [range-uploads](range-uploads.md), [upload-route](upload-route.md), [upload-streams](upload-streams.md), [upload-hedging](upload-hedging.md), [outbox-losses](outbox-losses.md), [receipt-ids](receipt-ids.md) |
 | Downloads and transfers | [transfer-planner](transfer-planner.md), [send-window](send-window.md), [native-sending](native-sending.md), [receiving-cost](receiving-cost.md), [relays](relays.md), [download-route](download-route.md), [download-scheduling](download-scheduling.md), [small-segments](small-segments.md), [mixed-sizes](mixed-sizes.md), [tcp-buffers](tcp-buffers.md), [block-transfers-not-landed](block-transfers-not-landed.md) |
 | Compression and caches | [compression](compression.md), [wire-compression](wire-compression.md), [decoding-agents](decoding-agents.md), [cache-verification](cache-verification.md) |

@@ -61,6 +61,13 @@ The first eight had no wrong clocks, and the probe of a node's first answers cam
 
 The slowest hub listed everything 19 s after connectivity had returned.
 
+## After the last change of the source
+
+Seeds 500 to 507 ran at `44518c1`: 230 faults (35 power losses), 9,907 saved segments, 73,717 deliveries and 1,358 pruned segments. No segment was lost, skipped,
+delivered twice as unseen, or shown after its prune. The checker reported **four violations, all from one event** of seed 507. A hub restarted while two
+of five hubs were cut off, and then neither listed nor confirmed a prune within 60 s (three reports), so the run exceeded its time limit (the fourth) and skipped its final checks.
+The [table of majorities](../docs/guarantees.md#majorities) states that limit, but it misses the goal of working with any minority down. The checker still does not exempt it, and EH6 now names five hubs too.
+
 ## Findings
 
 | Finding | Outcome |

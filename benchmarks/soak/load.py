@@ -59,7 +59,8 @@ def pull_segments(agent: Agent, record_event: Callable[[Event], None]) -> None:
     for segment in agent.pull():
         delivery_time = time.monotonic()
         require(blake3(segment.data).hexdigest() == segment.id, f"intact bytes of {segment.id}")
-        require(segment.agent != agent.name, f"no delivery of {segment.id} to its publisher")
+        # After a restart, the publications since the last commit are redelivered.
+        require(segment.redelivered or segment.agent != agent.name, f"no delivery of {segment.id} to its publisher")
         record_event(Event("redelivery" if segment.redelivered else "delivery", segment.id))
         start_time += time.monotonic() - delivery_time
     agent.commit()
