@@ -53,7 +53,7 @@ other sites' would need no constant, but a hub would have to keep their rates.
 
 Seeds 801 to 852 were never tuned on, and no machine was replaced. The harness verified every delivery, and no run was void. `peak`, `uneven` and the hard cases shared one set of 46 machines,
 whose hubs lost 7 to 42% of their busy time to steal. `steady`, `hospital` and `growth` each had their own. The code was `857259d`, and `9537ac5` for `growth`. Later changes affect only
-mixed sizes, uncompressed uploads of at most 5 MiB, and opens. **The systems ran once each, not three times in turns,** and 0.2.0 ran up to 70 minutes before 0.3.0.
+mixed sizes, uncompressed uploads of at most 5 MiB, opens, and the release of a segment in a reference cycle. **The systems ran once each, not three times in turns,** and 0.2.0 ran up to 70 minutes before 0.3.0.
 
 | Seconds, p50 / p99 | Seed | 0.3.0 | Its saves | 0.2.0 | Its saves | Peer | Bound |
 |---|---|---|---|---|---|---|---|
@@ -105,7 +105,7 @@ The limit is the fluid model with only the sites' links. The last site was mostl
 - **`crop_float32_normalized`** fills the hubs' links to 67 to 74% in bursts, and its slowest rounds are such saves.
 - **`crop_int16` and `growth`.** No slow round waited for the network. They decode and read their segments, 230 to 283 of them in `growth`, [at 12 ms each at best](decoding-agents.md).
   Its two slowest rounds were at one site, which in the next run waited for a core half of the time. Its p99 is worse than the earlier run's 5.0 s, on other machines.
-- **`hospital`** is the save too, with CUBIC, loss and default buffers. It was not traced.
+- **`hospital`** is the save too, with CUBIC, loss and default buffers: 0.1 s to queue, and 0.7 s for two hops on links that are 2 to 10% busy. It was not traced further.
 
 ### The limit, and the hard cases
 
