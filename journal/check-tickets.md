@@ -95,3 +95,5 @@ and did one of these before the site returned. T was fenced in all 16 cases.
 
 No saved segment was lost, and every delivery was `redelivered`. The unconfirmed rows are the documented windows, but T can no longer end them
 by its next call, as it does in 0.2.0. Only a checkpoint does.
+
+On the final source (`16220f7`), seeds 50000 to 51199 passed with `--minority-down`.

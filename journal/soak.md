@@ -114,3 +114,11 @@ One site's memory stepped up by 19 MB in the middle third, within the rule. The 
 
 The checks of all 35,859 saved segments passed. In the last third, hubs had 186 and 190 MB, sites 140 and 166 MB, and the
 median save under 2 MiB took 62 and 64 ms. Median steal time was 0.2%.
+
+## 0.3.0
+
+The first attempt was void after 161 s: a restarted agent got its own publication. 0.3.0 redelivers the publications since the last commit, so the soak now
+accepts an own segment if, and only if, it is `redelivered`.
+
+Then ten minutes ran at `16220f7`, on a saturated machine. The checks of all 5,898 saved segments passed. One figure was not flat: a hub's memory
+went from 258 MB in the middle third to 278 MB in the last, where 276 are allowed. Whether that is warm-up or a leak is unknown. **No full hour has run on 0.3.0.**
